@@ -53,7 +53,8 @@ struct SlotState {
     last_failure: Option<(Instant, String)>,
 }
 
-/// Returns the running generation of `target`, and opens one if the name has none.
+/// Returns the running generation of `target`, and opens one if the name has none. A read-only
+/// connection then gets a copy of its own instead.
 pub fn open_generation(target: &Target) -> Result<(ClusterId, OpenGeneration), Error> {
     process::install_handlers();
     let config = load_config(&target.cluster_path)?;
@@ -207,6 +208,11 @@ impl Slot {
         }
         let key = (self.authority_id.clone(), resolve_path(&target.cluster_path));
         let host = find_or_start_host(key, config)?;
+        if target.is_read_only {
+            drop(state);
+            let database = SharedDatabase::open_read_only(&host, target.name.clone())?;
+            return Ok(OpenGeneration { database, lossy_generation: None });
+        }
         let database = state.open_database(&host, &target.name, target.options, start_time)?;
         Ok(state.install_generation(database, host))
     }

@@ -2,14 +2,16 @@
 
 use std::io;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
 use pagegate_protocol::{
-    DatabaseName, Head, LogState, NodeId, Page, PullRequest, Reply, Request, Transfer,
-    TransferAssembler,
+    DatabaseName, LogState, NodeId, PullRequest, Reply, Request, Transfer, TransferAssembler,
 };
 use pagegate_replication::client::OpenMode;
-use pagegate_replication::export::{DatabaseCopy, HeadSearch, MAX_ABANDONMENT_DELAY, SearchStep};
+use pagegate_replication::database_copy::{DatabaseCopy, TransferError};
+use pagegate_replication::export::{HeadSearch, MAX_ABANDONMENT_DELAY, SearchStep};
+use pagegate_replication::page_copy::PageStorage;
 use pagegate_transport::RpcClient;
 use tokio::time::timeout;
 
@@ -23,21 +25,36 @@ use crate::store_client::StoreClient;
 const INITIAL_SILENCE_TIMEOUT: Duration = Duration::from_secs(5);
 const RETRY_INTERVAL: Duration = Duration::from_millis(100);
 
-/// Each export has a connection of its own, so a small one counts as this size to bound their number.
-const MIN_RESERVED_BYTES: u64 = 8 << 20;
+/// The bytes that a download collects before it stores them.
+const BUFFER_BYTES: usize = 1 << 20;
 
-/// The pages of a database in file order. An error means that the copy is damaged.
-pub type PageIterator<'a> = &'a mut dyn Iterator<Item = Result<Page, Error>>;
+/// Where a download stores its pages.
+pub trait DownloadTarget: Send + 'static {
+    type Storage: PageStorage;
+    type Output: Send + 'static;
+
+    fn get_storage(&mut self) -> &mut Self::Storage;
+
+    /// Returns the reason for which a write has failed.
+    fn take_error(&mut self) -> Error;
+
+    /// Ends the download. The target has every page of `state`, whose head is a whole commit.
+    fn finish(self, state: &LogState) -> Result<Self::Output, Error>;
+}
 
 /// Runs on the host's runtime.
-pub(crate) async fn download_database<T: Send + 'static>(
+pub(crate) async fn download_database<T: DownloadTarget>(
     store: Arc<StoreClient>,
     name: DatabaseName,
-    write_image: impl Fn(PageIterator<'_>, u64, u64) -> Result<T, Error> + Send + Sync + 'static,
-) -> Result<T, Error> {
-    let write_image = Arc::new(write_image);
-    let (mut nodes, mut state) = query_existing_state(&store, &name).await?;
-    let _memory = store.reserve_file_memory(state.file_size.max(MIN_RESERVED_BYTES)).await;
+    create_target: impl FnOnce() -> Result<T, Error> + Send + 'static,
+) -> Result<T::Output, Error> {
+    let _permit = store.admit_transfer().await;
+    let query_state = async || match query_durable_state(&store, &name).await? {
+        (_, LogState { exists: false, .. }) => Err(Error::NotFound(name.clone())),
+        result => Ok(result),
+    };
+    let (mut nodes, mut state) = query_state().await?;
+    let mut download = (DatabaseCopy::default(), store.runtime.run_blocking(create_target).await?);
     let deadline = Instant::now() + store.config.open_timeout;
     let mut silence_timeout = INITIAL_SILENCE_TIMEOUT.min(store.config.open_timeout / 2);
     let mut failed_nodes = Vec::new();
@@ -45,19 +62,20 @@ pub(crate) async fn download_database<T: Send + 'static>(
         // Any node may have the head, and the copy is verified. Those that have failed come last.
         nodes.sort_by_key(|node| failed_nodes.iter().rposition(|failed| failed == node));
         let node = nodes[0];
-        let reason = match pull_log(&store, node, &name, silence_timeout).await {
-            Ok(transfer) => {
-                let (name, write_image) = (name.clone(), write_image.clone());
-                match store
-                    .runtime
-                    .run_blocking(move || write_transfer(transfer, state.head, name, &*write_image))
-                    .await
-                {
-                    Err(Error::Unavailable(reason)) => reason,
-                    result => return result,
-                }
+        let result;
+        download.0.start_transfer(&state);
+        (download, result) = pull_log(&store, node, &name, silence_timeout, download).await;
+        let reason = match result {
+            Ok(LogState { exists: false, .. }) => return Err(Error::NotFound(name.clone())),
+            Ok(_) => {
+                let (state, target) = (download.0.into_committed_state(), download.1);
+                return store.runtime.run_blocking(move || target.finish(&state)).await;
             }
-            Err(error) => error.to_string(),
+            Err(PullError::Transfer(TransferError::StorageFailed)) => {
+                return Err(download.1.take_error());
+            }
+            Err(PullError::Transfer(TransferError::CancelledChunks)) => continue,
+            Err(reason) => reason,
         };
         if Instant::now() >= deadline {
             return Err(Error::Unavailable(format!("cannot copy from node {node}: {reason}")));
@@ -65,12 +83,12 @@ pub(crate) async fn download_database<T: Send + 'static>(
         failed_nodes.push(node);
         tokio::time::sleep(RETRY_INTERVAL).await;
         silence_timeout = (silence_timeout * 2).min(store.config.open_timeout);
-        (nodes, state) = query_existing_state(&store, &name).await?;
+        (nodes, state) = query_state().await?;
     }
 }
 
 /// Returns the state of `name` at a durable head, and its shard's nodes, of which the first holds it.
-pub(crate) async fn query_existing_state(
+pub(crate) async fn query_durable_state(
     store: &StoreClient,
     name: &DatabaseName,
 ) -> Result<(Vec<NodeId>, LogState), Error> {
@@ -82,9 +100,6 @@ pub(crate) async fn query_existing_state(
             Some((search.advance(votes, query_time, start.elapsed())?, nodes.to_vec()))
         });
         match query.await {
-            Ok((SearchStep::Copy { state, .. }, _)) if !state.exists => {
-                return Err(Error::NotFound(name.clone()));
-            }
             Ok((SearchStep::Copy { slot, state }, mut nodes)) => {
                 nodes.rotate_left(slot);
                 return Ok((nodes, *state));
@@ -107,51 +122,81 @@ pub(crate) async fn query_existing_state(
     ))
 }
 
-async fn pull_log(
+#[derive(Debug, thiserror::Error)]
+enum PullError {
+    #[error(transparent)]
+    Connection(#[from] io::Error),
+    #[error(transparent)]
+    Transfer(#[from] TransferError),
+}
+
+/// Stores the log of `node` in `target`, up to the head that `copy` expects.
+async fn pull_log<T: DownloadTarget>(
     store: &StoreClient,
     node: NodeId,
     name: &DatabaseName,
     silence_timeout: Duration,
-) -> io::Result<Transfer> {
-    let node = store
-        .cluster
-        .resolve_node(node)
-        .ok_or_else(|| io::Error::other("it was removed from the cluster"))?;
-    let connection = timeout(silence_timeout, RpcClient::connect(&store.connector, &node)).await?;
-    let mut client = connection.map_err(io::Error::other)?;
-    let request =
-        Request::Pull { database: name.to_id(), token: 1, request: PullRequest::default() };
-    timeout(silence_timeout, client.send(&request)).await??;
-    let mut assembler = TransferAssembler::default();
+    (mut copy, mut target): (DatabaseCopy, T),
+) -> ((DatabaseCopy, T), Result<LogState, PullError>) {
+    let mut pull = match Pull::start(store, node, name, silence_timeout).await {
+        Ok(pull) => pull,
+        Err(error) => return ((copy, target), Err(error.into())),
+    };
     loop {
-        match timeout(silence_timeout, client.receive()).await?? {
-            Reply::Transfer { part, .. } => {
-                if let Some(transfer) = assembler.add_part(part) {
-                    return Ok(transfer);
-                }
-            }
-            Reply::Unavailable { reason, .. } => return Err(io::Error::other(reason)),
-            _ => {}
+        let received = match pull.receive_parts().await {
+            Ok(parts) => parts,
+            Err(error) => return ((copy, target), Err(error.into())),
+        };
+        store.transferred_bytes.fetch_add(received.0.count_bytes() as u64, Relaxed);
+        let apply = move || (copy.apply_transfer(received, target.get_storage()), copy, target);
+        let result;
+        (result, copy, target) = store.runtime.run_blocking(apply).await;
+        if let Some(result) = result.transpose() {
+            return ((copy, target), result.map_err(Into::into));
         }
     }
 }
 
-/// Writes the image, or returns [`Error::Unavailable`] if `transfer` is damaged or lacks `head`.
-fn write_transfer<T>(
-    transfer: Transfer,
-    head: Head,
-    name: DatabaseName,
-    write_image: impl Fn(PageIterator<'_>, u64, u64) -> Result<T, Error>,
-) -> Result<T, Error> {
-    let copy = DatabaseCopy::from_transfer(transfer, head)
-        .ok_or_else(|| Error::Unavailable("its copy is malformed or out of date".into()))?;
-    if !copy.state.exists {
-        return Err(Error::NotFound(name));
+/// A request for a whole log, on a connection of its own. The node sends as fast as that is read.
+struct Pull {
+    client: RpcClient,
+    assembler: TransferAssembler,
+    silence_timeout: Duration,
+}
+
+impl Pull {
+    async fn start(
+        store: &StoreClient,
+        node: NodeId,
+        name: &DatabaseName,
+        silence_timeout: Duration,
+    ) -> io::Result<Self> {
+        let node = store
+            .cluster
+            .resolve_node(node)
+            .ok_or_else(|| io::Error::other("it was removed from the cluster"))?;
+        let connection =
+            timeout(silence_timeout, RpcClient::connect(&store.connector, &node)).await?;
+        let mut client = connection.map_err(io::Error::other)?;
+        let request =
+            Request::Pull { database: name.to_id(), token: 1, request: PullRequest::default() };
+        timeout(silence_timeout, client.send(&request)).await??;
+        Ok(Self { client, assembler: TransferAssembler::default(), silence_timeout })
     }
-    let describe = |page_index| Error::Unavailable(format!("its page {page_index} is damaged"));
-    write_image(
-        &mut copy.iter_pages().map(|page| page.map_err(describe)),
-        copy.state.file_size,
-        head.position.hash,
-    )
+
+    /// Returns about [`BUFFER_BYTES`] of the transfer, and whether that is its end.
+    async fn receive_parts(&mut self) -> io::Result<(Transfer, bool)> {
+        while self.assembler.count_bytes() < BUFFER_BYTES {
+            match timeout(self.silence_timeout, self.client.receive()).await?? {
+                Reply::Transfer { part, .. } => {
+                    if let Some(transfer) = self.assembler.add_part(part) {
+                        return Ok((transfer, true));
+                    }
+                }
+                Reply::Unavailable { reason, .. } => return Err(io::Error::other(reason)),
+                _ => {}
+            }
+        }
+        Ok((self.assembler.take_received(), false))
+    }
 }

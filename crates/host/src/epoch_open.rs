@@ -18,7 +18,7 @@ use crate::query::{Existence, query_existence, wait_until_settled};
 use crate::store_client::StoreClient;
 
 /// How long a rival may take for a step, beyond eight round trips. An open that then decides the name
-/// stops an import.
+/// makes an import start again.
 const MIN_RIVAL_TIMEOUT: Duration = Duration::from_millis(500);
 
 /// As [`FlusherThread::open`]. `deadline` is set if the call has already used part of its timeout.

@@ -52,6 +52,9 @@ pub enum Error {
     /// The transaction uses a feature that cannot be made durable. Nothing was applied.
     #[error("{0} is not supported; nothing was applied")]
     Unsupported(&'static str),
+    /// The call needs the database's owner, and the handle is read-only. Nothing was applied.
+    #[error("the database is open read-only; nothing was applied")]
+    ReadOnly,
     /// The generation has stopped permanently. The outcome of its pending commits is unknown; see
     /// [`Database::get_outcome`](crate::Database::get_outcome).
     #[error("the generation stopped: {0}")]

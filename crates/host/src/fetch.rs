@@ -4,10 +4,11 @@
 
 use std::pin::Pin;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Instant;
 
 use pagegate_protocol::{FetchedPage, Page, count_pages};
-use pagegate_replication::client::ReadPriority;
+use pagegate_replication::client::{ReadPriority, StopReason};
 use tokio::sync::watch;
 
 use crate::cache::{PageCache, READ_TIMEOUT};
@@ -42,6 +43,24 @@ impl Drop for DetachmentGuard<'_> {
 }
 
 impl LocalGeneration {
+    /// Runs `read_schema`, the last step of an open. Its page reads end
+    /// with `open_timeout`, not with `durability_timeout`.
+    pub async fn finish_open<T>(
+        &self,
+        read_schema: impl AsyncFnOnce() -> Result<T, Error>,
+    ) -> Result<T, Error> {
+        let timeout = self.get_config().open_timeout.saturating_sub(self.open_start_time.elapsed());
+        self.is_opening.store(true, Relaxed);
+        let result = self.get_runtime().apply_timeout(timeout, read_schema()).await;
+        self.is_opening.store(false, Relaxed);
+        result.unwrap_or_else(|_| {
+            self.stop(StopReason::Closed);
+            Err(Error::Unavailable(
+                "the database's schema did not arrive within open_timeout".into(),
+            ))
+        })
+    }
+
     /// Fetches `page_index` and the pages that are likely to be needed next, after `miss_count`
     /// earlier misses of the same transaction. `plan_read_ahead` returns at most its second argument
     /// of absent pages, the most likely first, starting with `page_index`.
@@ -51,8 +70,18 @@ impl LocalGeneration {
         miss_count: u32,
         plan_read_ahead: impl Fn(&PageCache, usize) -> Vec<u32>,
     ) -> Result<(), Error> {
+        if self.is_read_only() {
+            return self.handle_miss_of_reader(page_index);
+        }
         let _timer = WaitTimer::new(&self.turn_waits.pages_us);
-        let fetch = self.plan_and_fetch(page_index, miss_count, plan_read_ahead);
+        let fetch = async {
+            loop {
+                match self.plan_and_fetch(page_index, miss_count, &plan_read_ahead).await {
+                    Err(Error::Unavailable(_)) if self.is_opening.load(Relaxed) => {}
+                    result => return result,
+                }
+            }
+        };
         if !self.cache.lock().is_skipped(page_index) {
             return fetch.await;
         }
@@ -61,6 +90,18 @@ impl LocalGeneration {
             self.cache.lock().resume_disk();
         }
         Ok(())
+    }
+
+    /// The store may have folded the commit of a read-only handle, so its only source is the disk.
+    fn handle_miss_of_reader(&self, page_index: u32) -> Result<(), Error> {
+        let cache = self.cache.lock();
+        if !cache.is_absent(page_index) {
+            cache.resume_disk();
+            return Ok(());
+        }
+        drop(cache);
+        self.stop(StopReason::CopyLost);
+        Err(StopReason::CopyLost.into())
     }
 
     async fn plan_and_fetch(

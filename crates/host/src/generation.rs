@@ -14,6 +14,7 @@
 use std::sync::atomic::{AtomicBool, AtomicU8, AtomicU32, AtomicU64, Ordering};
 use std::sync::{Arc, OnceLock, Weak};
 use std::time::Duration;
+use std::time::Instant;
 
 use pagegate_protocol::cpu_cache::AddressRange;
 use pagegate_protocol::{DatabaseName, Generation, LogState, Timeline};
@@ -28,6 +29,7 @@ use crate::call_failures::{CallFailures, CoveredFailures};
 use crate::config::{BacklogPolicy, HostConfig};
 use crate::error::Error;
 use crate::flusher_thread::Writer;
+use crate::handover::Follower;
 use crate::metrics::{CallTiming, TurnWaits, WaitTimer};
 use crate::miss_latency::MissLatency;
 use crate::page_pacer::PagePacer;
@@ -79,6 +81,15 @@ pub(crate) enum GenerationState {
     Closed,
 }
 
+/// Where the commits of a generation come from.
+pub(crate) enum Access {
+    Owner,
+    /// A read-only handle, which takes the durable commits of the database's owners.
+    Following(Box<Follower>),
+    /// A read-only handle without further commits.
+    Frozen,
+}
+
 /// The fields that every commit uses come first.
 #[repr(C)]
 pub struct LocalGeneration {
@@ -91,8 +102,12 @@ pub struct LocalGeneration {
     pub(crate) idle_interval_count: AtomicU32,
     /// A [`GenerationState`].
     state: AtomicU8,
+    access: Access,
     flush_reason: OnceLock<StopReason>,
     has_abandoned_call: AtomicBool,
+    /// Whether the open still waits for pages, which its own timeout then bounds.
+    pub(crate) is_opening: AtomicBool,
+    pub(crate) open_start_time: Instant,
     call_failures: Arc<CallFailures>,
     /// The fetch whose caller was cancelled. Its sender is dropped when it has installed its pages.
     pub(crate) detached_fetch: Mutex<Option<watch::Receiver<()>>>,
@@ -111,6 +126,7 @@ impl LocalGeneration {
         writer: Writer,
         opened_state: LogState,
         cache: PageCache,
+        (access, open_start_time): (Access, Instant),
         context: Arc<GenerationContext>,
     ) -> Self {
         Self {
@@ -123,6 +139,9 @@ impl LocalGeneration {
             state: AtomicU8::new(GenerationState::Running as u8),
             flush_reason: OnceLock::new(),
             has_abandoned_call: AtomicBool::new(false),
+            access,
+            is_opening: AtomicBool::new(false),
+            open_start_time,
             call_failures: Arc::default(),
             detached_fetch: Mutex::default(),
             close_result: OnceCell::new(),
@@ -176,7 +195,31 @@ impl LocalGeneration {
     }
 
     pub fn get_timeline(&self) -> Timeline {
-        self.opened_state.get_timeline().expect("an opened database exists")
+        // A read-only handle can find a database that has not been opened since format 1.
+        self.opened_state.get_timeline().unwrap_or(Timeline(0))
+    }
+
+    #[inline]
+    pub fn is_read_only(&self) -> bool {
+        !matches!(self.access, Access::Owner)
+    }
+
+    fn check_owner(&self) -> Result<(), Error> {
+        if self.is_read_only() { Err(Error::ReadOnly) } else { Ok(()) }
+    }
+
+    /// Moves a read-only handle to the latest commit that it has received. No transaction is running.
+    pub fn apply_remote_commits(&self) -> Result<(), StopReason> {
+        let Access::Following(follower) = &self.access else { return Ok(()) };
+        let result = follower.update_cache(|| self.cache.lock());
+        if let Some(sequence) = result.inspect_err(|reason| self.stop(reason.clone()))? {
+            let mut wakers = Vec::new();
+            self.writer.progress.advance(sequence, &mut wakers);
+            // After a stop `flushed` stays, and a ticket must not exceed it.
+            self.committed.store(self.writer.progress.get_flushed(), Ordering::Release);
+            wakers.into_iter().for_each(std::task::Waker::wake);
+        }
+        self.check_running()
     }
 
     pub fn get_progress(&self) -> &Arc<Progress> {
@@ -251,8 +294,9 @@ impl LocalGeneration {
     /// Reserves `bytes` of backlog, or returns `None` if it is full.
     ///
     /// # Errors
-    /// [`Error::TooLarge`] if `bytes` can never be reserved.
+    /// [`Error::TooLarge`] if `bytes` can never be reserved, and [`Error::ReadOnly`].
     pub fn try_reserve_backlog(&self, bytes: usize) -> Result<Option<Reservation>, Error> {
+        self.check_owner()?;
         self.writer.account.check_size(bytes)?;
         Ok(Reservation::try_new(&self.writer.account, bytes))
     }
@@ -260,6 +304,7 @@ impl LocalGeneration {
     /// Waits for `bytes` of backlog, as far as `backlog_policy` and `durability_timeout` allow.
     /// Returns `None` if they end the wait. Cancel-safe.
     pub async fn reserve_backlog(&self, bytes: usize) -> Result<Option<Reservation>, Error> {
+        self.check_owner()?;
         self.writer.account.check_size(bytes)?;
         if self.get_config().backlog_policy == BacklogPolicy::Refuse {
             return Ok(None);
@@ -342,11 +387,15 @@ impl LocalGeneration {
     }
 
     pub async fn confirm_ownership(&self) -> Result<(), Error> {
+        self.check_owner()?;
         self.check_running()?;
         self.writer.confirm_ownership().await
     }
 
     pub fn get_outcome(&self, ticket: TicketId) -> Result<Outcome, Error> {
+        if ticket.generation.counter != 0 {
+            self.check_owner()?;
+        }
         match (self.get_last_call_outcome(ticket)?, ticket.first_sequence) {
             (Outcome::Lost, Some(first_sequence)) => {
                 match self.get_last_call_outcome(ticket.with_sequence(first_sequence))? {
@@ -371,6 +420,10 @@ impl LocalGeneration {
         }
         if timeline.is_some() && timeline != newest.timeline {
             return Ok(Outcome::Expired);
+        }
+        // A read-only handle reads only durable commits.
+        if generation.counter == 0 && generation.nonce != 0 && timeline.is_some() {
+            return Ok(Outcome::Survived);
         }
         if generation < newest.generation {
             return Ok(match self.opened_state.get_outcome(timeline, generation, sequence) {
@@ -483,6 +536,13 @@ impl LocalGeneration {
             result = result.and(Err(reason.clone()));
         }
         let position = self.writer.close().await.filter(|_| is_flushed);
+        if self.is_read_only() {
+            self.writer.progress.stop(StopReason::Closed);
+        }
+        // Without its record the close is not clean, and uses an entry of the history of outcomes.
+        if let Err(reason @ StopReason::DurabilityTimeout) = self.writer.progress.check_running() {
+            result = result.and(Err(reason));
+        }
         let generation = self.clone();
         let release_pages = move || match position {
             Some(position) => {

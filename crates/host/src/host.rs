@@ -11,25 +11,26 @@ use pagegate_replication::page_copy::PageCopy;
 use crate::cache::{LocalFiles, LocalPages, MemoryBudget, PageCache};
 use crate::catalog::{self, DatabaseInfo, DatabaseStatus};
 use crate::config::HostConfig;
-use crate::download::{self, PageIterator};
+use crate::download::{self, DownloadTarget};
 use crate::epoch_open::{apply_deadline, open_in_epoch};
 use crate::error::Error;
 use crate::flusher_thread::build_open_request;
-use crate::generation::{GenerationContext, GenerationState, LocalGeneration};
+use crate::generation::{Access, GenerationContext, GenerationState, LocalGeneration};
 use crate::handover::{Prefetch, Prefetches};
 use crate::page_pacer::PagePacer;
 use crate::query::query_latest_state;
 use crate::registry::Registry;
 use crate::runtime::BackgroundRuntime;
 use crate::store_client::StoreClient;
-use crate::{idle, page_prefetch, upload};
+use crate::upload::{Image, Upload, UploadMode};
+use crate::{idle, page_prefetch};
 
 /// Its threads end once it is dropped and its last generation has been flushed.
 pub struct Host {
     pub(crate) context: Arc<GenerationContext>,
     pub(crate) memory: Arc<MemoryBudget>,
     pub(crate) local_files: Arc<LocalFiles>,
-    prefetches: Arc<Prefetches>,
+    pub(crate) prefetches: Arc<Prefetches>,
 }
 
 impl Host {
@@ -87,27 +88,41 @@ impl Host {
         creates: bool,
         epoch: Option<u64>,
     ) -> Result<Arc<LocalGeneration>, Error> {
-        self.get_store()?;
-        let (permit, revocation) = self.context.registry.begin_open()?;
         let mode = if creates { OpenMode::ExistingOrCreate } else { OpenMode::Existing };
         let request = OpenRequest { epoch, ..build_open_request(name.clone(), mode) };
-        let start_time = Instant::now();
-        let result = tokio::select! {
+        let open = async {
+            let start_time = Instant::now();
+            let result = self.start_generation(request, start_time).await;
+            self.context.store.metrics.open_latency.observe(start_time.elapsed().as_secs_f64());
+            result
+        };
+        let generation = self.register_open(&name, open).await?;
+        generation.start_prefetch();
+        Ok(generation)
+    }
+
+    /// Runs `open` unless a drain fails it, and makes its result known to later drains.
+    pub(crate) async fn register_open(
+        &self,
+        name: &DatabaseName,
+        open: impl Future<Output = Result<Arc<LocalGeneration>, Error>>,
+    ) -> Result<Arc<LocalGeneration>, Error> {
+        self.get_store()?;
+        let (permit, revocation) = self.context.registry.begin_open()?;
+        let generation = tokio::select! {
             biased;
             () = revocation => return Err(StopReason::Closed.into()),
-            result = self.start_generation(request) => result,
+            result = open => result?,
         };
-        self.context.store.metrics.open_latency.observe(start_time.elapsed().as_secs_f64());
-        let generation = result?;
-        self.context.registry.register(permit, &name, generation.get_generation(), &generation)?;
+        self.context.registry.register(permit, name, generation.get_generation(), &generation)?;
         generation.mark_used();
-        generation.start_prefetch();
         Ok(generation)
     }
 
     async fn start_generation(
         &self,
         mut request: OpenRequest,
+        start_time: Instant,
     ) -> Result<Arc<LocalGeneration>, Error> {
         let (store, name) = (&self.context.store, request.name.clone());
         let deadline = self.wait_for_pending_closes(&name).await?;
@@ -130,8 +145,14 @@ impl Host {
         };
         let LogState { file_size, commit_sequence, .. } = opened.state;
         let cache = PageCache::new(file_size, commit_sequence, local, self.memory.clone());
-        let generation =
-            LocalGeneration::new(name, writer, opened.state, cache, self.context.clone());
+        let generation = LocalGeneration::new(
+            name,
+            writer,
+            opened.state,
+            cache,
+            (Access::Owner, start_time),
+            self.context.clone(),
+        );
         generation.install_pages(&opened.hot_pages, commit_sequence);
         Ok(Arc::new(generation))
     }
@@ -199,27 +220,47 @@ impl Host {
         Ok(())
     }
 
-    /// Creates database `name`, in one commit, from the image that `read_image` returns. That runs
-    /// on a blocking thread once `estimated_size` bytes of memory are free.
-    pub async fn import(
+    /// Stores the image that `open_image` returns as database `name`, in one commit. That runs on a
+    /// blocking thread, before anything is fenced.
+    pub async fn import<I: Image>(
         &self,
         name: DatabaseName,
-        estimated_size: u64,
-        read_image: impl FnOnce() -> Result<Vec<u8>, Error> + Send + 'static,
+        mode: UploadMode,
+        open_image: impl FnOnce() -> Result<I, Error> + Send + 'static,
     ) -> Result<(), Error> {
-        let local = LocalPages::new(self.local_files.clone());
-        upload::upload_database(self.get_store()?, name, estimated_size, read_image, local).await
+        let store = self.get_store()?;
+        let _permit = store.admit_transfer().await;
+        let image = Arc::new(store.runtime.run_blocking(open_image).await?);
+        self.open_upload(name, mode).await?.write_image(image).await
     }
 
-    /// Passes the pages, the file size and the head's hash of a durable state of `name` to `write_image`, on a
-    /// blocking thread. It is called again, with another copy, if it returns the error of a page.
-    pub async fn export<T: Send + 'static>(
+    /// The first step of [`Self::import`]. With [`UploadMode::Replace`] it fences the owner, and other
+    /// opens wait until the result is used or dropped.
+    pub async fn open_upload(&self, name: DatabaseName, mode: UploadMode) -> Result<Upload, Error> {
+        let store = self.get_store()?;
+        if mode == UploadMode::Replace {
+            self.wait_for_pending_closes(&name).await?;
+        }
+        Upload::open(store.clone(), self.local_files.clone(), name, mode).await
+    }
+
+    /// Writes the pages of a durable state of `name` to the target that `create_target` returns. That
+    /// and the target's methods run on blocking threads.
+    pub async fn export<T: DownloadTarget>(
         &self,
         name: DatabaseName,
-        write_image: impl Fn(PageIterator<'_>, u64, u64) -> Result<T, Error> + Send + Sync + 'static,
-    ) -> Result<T, Error> {
+        create_target: impl FnOnce() -> Result<T, Error> + Send + 'static,
+    ) -> Result<T::Output, Error> {
         let store = self.get_store()?;
-        store.runtime.run_task(download::download_database(store.clone(), name, write_image)).await
+        store
+            .runtime
+            .run_task(download::download_database(store.clone(), name, create_target))
+            .await
+    }
+
+    /// Returns the bytes of files that imports have sent and exports have received so far.
+    pub fn count_transferred_bytes(&self) -> u64 {
+        self.context.store.transferred_bytes.load(std::sync::atomic::Ordering::Relaxed)
     }
 
     pub fn discard_local_state(&self, name: &DatabaseName) {

@@ -153,14 +153,17 @@ pub(crate) struct Existence {
 
 impl Existence {
     fn from_quorum(states: [&ReplicaState; 3]) -> Option<Self> {
-        let latest = &states.iter().max_by_key(|state| state.log.head.get_rank())?.log;
+        let best =
+            states.iter().max_by_key(|it| (it.log.head.get_rank(), it.is_declared_durable()))?;
+        let latest = &best.log;
         let (may_exist, generation) = (latest.exists, latest.head.generation);
         let promised = states.iter().map(|state| state.promised).max()?;
         // A later generation may have adopted a log from before the delete.
         let is_absence_final = states.iter().all(|state| state.log.head.generation == generation)
             && (latest.head.position.index == 0 || promised <= generation);
         let is_settled = states.iter().all(|state| state.log.exists == may_exist)
-            && (may_exist || is_absence_final);
+            && (may_exist || is_absence_final)
+            || !may_exist && best.is_declared_durable();
         let may_have_chunks = latest.has_unclosed_generation();
         Some(Self { may_exist, generation, promised, is_settled, may_have_chunks })
     }

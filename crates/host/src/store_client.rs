@@ -1,14 +1,14 @@
 //! A host's connections to the storage nodes, and the flusher threads that use them.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
 use pagegate_protocol::{ClusterMap, PAGE_SIZE, REPLICA_COUNT, Reply, Request, Role};
 use pagegate_replication::client::ClientOptions;
 use pagegate_transport::{ConnectError, Connector, RpcClient};
 use rand::seq::IteratorRandom;
-use tokio::sync::Semaphore;
+use tokio::sync::{Semaphore, SemaphorePermit};
 use tokio::task::JoinSet;
 
 use crate::backlog::{Account, HostBacklog};
@@ -32,6 +32,9 @@ const MAP_POLL_INTERVAL: Duration = Duration::from_secs(1);
 /// The credit that a connection may reach however small the backlog is.
 const MIN_CREDIT_LIMIT_BYTES: usize = 1 << 20;
 
+/// The share of `host_backlog_mib` for which one import or export may run.
+const BACKLOG_MIB_PER_TRANSFER: usize = 16;
+
 pub(crate) struct StoreClient {
     pub config: HostConfig,
     pub cluster: Arc<ClusterView>,
@@ -40,8 +43,9 @@ pub(crate) struct StoreClient {
     pub metrics: Arc<HostMetrics>,
     pub process: ProcessMarker,
     pub runtime: BackgroundRuntime,
-    /// One permit for each MiB of files that imports and exports may hold in memory.
-    file_memory: Arc<Semaphore>,
+    /// The bytes of files that imports have sent and exports have received.
+    pub transferred_bytes: AtomicU64,
+    transfer_permits: Semaphore,
     flushers: Vec<Arc<FlusherThread>>,
     next_flusher_index: AtomicUsize,
 }
@@ -66,7 +70,10 @@ impl StoreClient {
             // Under a load of large frames, each flusher thread keeps a thread busy for each replica.
             runtime: BackgroundRuntime::start(config.flusher_thread_count * REPLICA_COUNT)
                 .map_err(describe)?,
-            file_memory: Arc::new(Semaphore::new(get_file_memory_mib(&config))),
+            transferred_bytes: AtomicU64::new(0),
+            transfer_permits: Semaphore::new(
+                config.host_backlog_mib.div_ceil(BACKLOG_MIB_PER_TRANSFER),
+            ),
             flushers: Vec::new(),
             next_flusher_index: AtomicUsize::new(0),
             config,
@@ -172,12 +179,9 @@ impl StoreClient {
         }
     }
 
-    /// Waits until a file of `file_size` bytes may be held in memory. A file above the bound waits
-    /// until it is the only one.
-    pub async fn reserve_file_memory(&self, file_size: u64) -> impl Send + 'static + use<> {
-        let size_mib = (file_size.div_ceil(1 << 20) as usize).max(1);
-        let permit_count = size_mib.min(get_file_memory_mib(&self.config)) as u32;
-        self.file_memory.clone().acquire_many_owned(permit_count).await
+    /// Waits until another import or export may run. Each has buffers and descriptors of its own.
+    pub async fn admit_transfer(&self) -> SemaphorePermit<'_> {
+        self.transfer_permits.acquire().await.expect("it is never closed")
     }
 }
 
@@ -199,8 +203,4 @@ async fn poll_map_periodically(flusher: Arc<FlusherThread>) {
         tokio::time::sleep(MAP_POLL_INTERVAL).await;
         flusher.poll_map();
     }
-}
-
-fn get_file_memory_mib(config: &HostConfig) -> usize {
-    config.host_backlog_mib.div_ceil(2)
 }

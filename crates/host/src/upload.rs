@@ -1,183 +1,247 @@
-//! Creates a database from an image, in one commit.
+//! Creates or replaces a database from an image, in one commit that travels as a stream of chunks.
+//!
+//! Invariant: an upload takes effect at most once. After a rival open has fenced it, it writes again
+//! only if a later generation of its own proves that the earlier commit is not in the log.
 
-use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
-use pagegate_protocol::{DatabaseName, Generation, PAGE_SIZE, Request, patch};
+use pagegate_protocol::{DatabaseName, LogState, PAGE_SIZE, patch};
 use pagegate_replication::client::{
-    OpenMode, OpenRequest, Opened, StopReason, compute_commit_charge,
+    OpenMode, REPLACEMENT_LEASE, StopReason, compute_commit_charge,
 };
-use pagegate_replication::export::{ReplicaState, get_abandonment_delay};
+use tokio_util::task::AbortOnDropHandle;
 
-use crate::cache::LocalPages;
-use crate::download::query_existing_state;
+use crate::cache::{LocalFiles, LocalPages};
+use crate::download::query_durable_state;
 use crate::error::Error;
 use crate::flusher_thread::{FlusherThread, Writer, build_open_request};
+use crate::import_open::{open_absent_database, wait_for_members};
 use crate::metrics::CallTiming;
-use crate::query::query_existence;
 use crate::store_client::StoreClient;
-use crate::ticket::Ticket;
+use crate::ticket::{Ticket, wait_until_stopped};
 
-/// The longest wait of an import for a member that is connected but does not answer.
-const MEMBER_TIMEOUT: Duration = Duration::from_secs(5);
+/// The bytes that an upload reads and encodes at once. The smallest backlog can hold them.
+const PART_BYTES: usize = 512 << 10;
 
-/// The interval of an import's queries while a rival's open, whose promise it has seen, may complete.
-const RIVAL_POLL_INTERVAL: Duration = Duration::from_millis(200);
+/// The file that an upload stores.
+pub trait Image: Send + Sync + 'static {
+    fn get_size(&self) -> u64;
 
-struct EncodedFile {
-    file_size: u64,
-    patches: Vec<u8>,
-    local: LocalPages,
+    /// Fills `buffer` from `offset`, on a thread that may block. It fails if the file has changed
+    /// since its first read.
+    fn read_exact_at(&self, buffer: &mut [u8], offset: u64) -> Result<(), Error>;
 }
 
-/// Leaves the pages in `local`, so that the first open on this host fetches nothing.
-pub(crate) async fn upload_database(
-    store: &StoreClient,
+/// What an upload does to an existing database.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum UploadMode {
+    /// Fails with [`Error::AlreadyExists`], and leaves its owner running.
+    Create,
+    Replace,
+}
+
+/// The generation of an upload, before its commit.
+pub struct Upload {
+    store: Arc<StoreClient>,
+    local_files: Arc<LocalFiles>,
     name: DatabaseName,
-    estimated_size: u64,
-    read_image: impl FnOnce() -> Result<Vec<u8>, Error> + Send + 'static,
-    local: LocalPages,
-) -> Result<(), Error> {
-    let _memory = store.reserve_file_memory(estimated_size).await;
-    let encode = move || read_image().map(|image| encode_image(image, local));
-    let EncodedFile { file_size, mut patches, mut local } =
-        store.runtime.run_blocking(encode).await?;
-    let charge = compute_commit_charge(patches.len());
-    store.create_account().check_size(charge)?;
-
-    let flusher = store.select_flusher();
-    let promised = wait_for_members(store, flusher, &name).await;
-    let (writer, opened) = open_absent_database(store, flusher, &name, promised).await?;
-    let reservation = writer.account.reserve(charge);
-    if store.wait_for_backlog(reservation).await.is_none() {
-        store.backlog.refusal_count.fetch_add(1, Relaxed);
-        return Err(Error::Refused);
-    }
-    writer.commit(&mut patches, file_size, CallTiming::start_call());
-    // The close record follows the commit without a round trip of its own.
-    let ticket = Ticket::new(writer.progress.clone(), opened.state.commit_sequence + 1);
-    let position = writer.close().await;
-    ticket.await.map_err(|error| match (error, flusher.find_refusal()) {
-        (StopReason::DurabilityTimeout, Some(refusal)) => StopReason::ImportTimeout(refusal),
-        (error, _) => error,
-    })?;
-    if let Some(position) = position {
-        local.retain(name, position.hash);
-    }
-    Ok(())
+    mode: UploadMode,
+    flusher: Arc<FlusherThread>,
+    writer: Arc<Writer>,
+    /// The log after the start record.
+    state: LogState,
+    has_committed: bool,
+    _lease_renewal: Option<AbortOnDropHandle<()>>,
 }
 
-/// Starts the generation of an import, without fencing an owner of `name`. That generation is the
-/// lowest above `promised` and the promises that a query sees, so a rival that creates the database later
-/// outranks it.
-async fn open_absent_database(
-    store: &StoreClient,
-    flusher: &Arc<FlusherThread>,
-    name: &DatabaseName,
-    mut promised: Generation,
-) -> Result<(Writer, Box<Opened>), Error> {
-    let mut deadline = Instant::now() + store.config.open_timeout;
-    let mut rival: Option<(Generation, Instant)> = None;
-    loop {
-        let query_time = Instant::now();
-        let existence = query_existence(store, flusher, name).await?;
-        promised = promised.max(existence.promised);
-        // The latest log may end in the last record of an import that is later lost.
-        if existence.may_exist {
-            match query_existing_state(store, name).await {
-                Ok(_) => return Err(Error::AlreadyExists(name.clone())),
-                Err(Error::NotFound(_)) => {}
-                Err(error) => return Err(error),
+impl Upload {
+    pub(crate) async fn open(
+        store: Arc<StoreClient>,
+        local_files: Arc<LocalFiles>,
+        name: DatabaseName,
+        mode: UploadMode,
+    ) -> Result<Self, Error> {
+        let flusher = store.select_flusher().clone();
+        let promised = wait_for_members(&store, &flusher, &name).await;
+        let (writer, opened) = match mode {
+            UploadMode::Create => open_absent_database(&store, &flusher, &name, promised).await?,
+            UploadMode::Replace => {
+                let request = build_open_request(name.clone(), OpenMode::Replace);
+                flusher.open(request, store.config.open_timeout, store.create_account()).await?
             }
-        }
-        // That open may be in flight, and would complete before this one's promises.
-        if promised > existence.generation {
-            if rival.is_none() {
-                deadline += get_abandonment_delay(promised);
-            }
-            if rival.take_if(|(generation, _)| *generation < promised).is_some()
-                && query_time >= deadline
-            {
-                return Err(Error::Unavailable(format!(
-                    "the rival open {promised} is in progress"
-                )));
-            }
-            let expiry = Instant::now() + get_abandonment_delay(promised);
-            if query_time < rival.get_or_insert((promised, expiry)).1 {
-                let wait = std::future::pending::<()>();
-                let _ = store.runtime.apply_timeout(RIVAL_POLL_INTERVAL, wait).await;
-                continue;
-            }
-        }
-        let request = OpenRequest {
-            epoch: Some(promised.epoch),
-            // The rival's next attempt skips this counter, and so outranks the import.
-            counter_hint: promised.counter.saturating_add(1),
-            ..build_open_request(name.clone(), OpenMode::Import)
         };
-        match flusher.open(request, store.config.open_timeout, store.create_account()).await {
-            Err(Error::Unavailable(_)) if Instant::now() < deadline => {}
-            result => return result,
-        }
+        let writer = Arc::new(writer);
+        let start_renewal =
+            || AbortOnDropHandle::new(store.runtime.handle.spawn(renew_lease(writer.clone())));
+        let _lease_renewal = (mode == UploadMode::Replace).then(start_renewal);
+        let (state, has_committed) = (opened.state, false);
+        Ok(Self {
+            store,
+            local_files,
+            name,
+            mode,
+            flusher,
+            writer,
+            state,
+            has_committed,
+            _lease_renewal,
+        })
     }
-}
 
-/// Waits until each connected member of the shard of `name` has read what `flusher` sent it earlier.
-///
-/// An import completes at two acknowledgements. Without this wait, a series of imports would build a
-/// queue in front of the slowest member, and every open that needs that node would wait behind it.
-/// Returns the highest promise of those members, since that of the slowest would stop the import too.
-async fn wait_for_members(
-    store: &StoreClient,
-    flusher: &Arc<FlusherThread>,
-    name: &DatabaseName,
-) -> Generation {
-    let mut promised = Generation::default();
-    let (mut maps, database) = (store.cluster.subscribe(), name.to_id());
-    let map = maps.borrow().clone();
-    let shard = map.get_shard(database);
-    let config = map.get_config(shard);
-    let (mut exchange, mut pending_ids) =
-        (flusher.start_exchange(), BTreeSet::from(config.members));
-    for id in config.members {
-        exchange.send_after_records(
-            id,
-            Request::Query { database, config_epoch: config.epoch, token: exchange.token },
-        );
+    /// Returns the number of commits that precede the upload. It never decreases for a name.
+    pub fn get_commit_sequence(&self) -> u64 {
+        self.state.commit_sequence
     }
-    let receive_replies = async {
-        loop {
-            let (id, reply) = tokio::select! {
-                Ok(received) = exchange.receive() => received,
-                () = store.cluster.wait_until_down(&pending_ids) => return,
-                // A node does not answer a request of an earlier epoch.
-                _ = maps.wait_for(|map| map.get_config(shard) != config) => return,
-            };
-            pending_ids.remove(&id);
-            if let Some((state, _)) = ReplicaState::from_reply(reply) {
-                promised = promised.max(state.promised);
+
+    /// Stores `image`, and starts again whenever a rival open has fenced it, for `open_timeout`.
+    pub async fn write_image(mut self, image: Arc<dyn Image>) -> Result<(), Error> {
+        let mut first_failure_time = None;
+        while let Some(next) = self.try_write_image(image.clone()).await? {
+            self = next;
+            let start_time = first_failure_time.get_or_insert_with(Instant::now);
+            if start_time.elapsed() > self.store.config.open_timeout {
+                self.cancel().await;
+                let reason = "rival opens have fenced each attempt within open_timeout; the file \
+                              was not stored";
+                return Err(Error::Unavailable(reason.into()));
             }
         }
-    };
-    drop(
-        store
-            .runtime
-            .apply_timeout(MEMBER_TIMEOUT.min(store.config.open_timeout), receive_replies)
-            .await,
-    );
-    promised
+        Ok(())
+    }
+
+    /// Stores `image`. If a rival open has prevented that, returns the upload's next generation.
+    pub async fn try_write_image(mut self, image: Arc<dyn Image>) -> Result<Option<Self>, Error> {
+        let error = match self.send_image(image).await {
+            Ok(()) => return Ok(None),
+            Err(error) => error,
+        };
+        match (error, self.flusher.find_refusal()) {
+            (error @ Error::Stopped(StopReason::Fenced(_)), _) => self.reopen(error).await,
+            (Error::Stopped(StopReason::DurabilityTimeout), Some(refusal)) => {
+                Err(StopReason::ImportTimeout(refusal).into())
+            }
+            // The store has made no progress, so a close would wait in vain.
+            (error @ Error::Refused, _) => Err(error),
+            (error, _) => {
+                self.cancel().await;
+                Err(error)
+            }
+        }
+    }
+
+    /// Leaves the database as it is, frees the chunks on the nodes, and lets other opens proceed.
+    pub async fn cancel(self) {
+        self.writer.close().await;
+    }
+
+    /// Leaves the pages in the local files, so that the first open on this host fetches nothing.
+    async fn send_image(&mut self, image: Arc<dyn Image>) -> Result<(), Error> {
+        let (store, file_size) = (&self.store, image.get_size());
+        let (mut local, mut offset) = (LocalPages::new(self.local_files.clone()), 0);
+        loop {
+            let (image, length) = (image.clone(), (file_size - offset).min(PART_BYTES as u64));
+            let encode = move || {
+                encode_part(&*image, offset, length as usize, &mut local).map(|it| (it, local))
+            };
+            let mut patches;
+            (patches, local) = store.runtime.run_blocking(encode).await?;
+            self.reserve_backlog(compute_commit_charge(patches.len())).await?;
+            store.transferred_bytes.fetch_add(length, Relaxed);
+            offset += length;
+            if offset == file_size {
+                self.writer.commit(&mut patches, file_size, CallTiming::start_call());
+                break;
+            }
+            self.writer.add_chunk(patches);
+        }
+        self.has_committed = true;
+        let ticket = Ticket::new(self.writer.progress.clone(), self.state.commit_sequence + 1);
+        // The close record follows the commit without a round trip of its own.
+        let position = self.writer.close().await;
+        ticket.await?;
+        if let Some(position) = position {
+            local.retain(self.name.clone(), position.hash);
+        }
+        Ok(())
+    }
+
+    async fn reserve_backlog(&self, bytes: usize) -> Result<(), Error> {
+        let Writer { account, progress, .. } = &*self.writer;
+        account.check_size(bytes)?;
+        tokio::select! {
+            biased;
+            reason = wait_until_stopped(progress.clone()) => Err(reason.into()),
+            result = self.store.wait_for_backlog(account.reserve(bytes)) => result.ok_or_else(|| {
+                self.store.backlog.refusal_count.fetch_add(1, Relaxed);
+                Error::Refused
+            }),
+        }
+    }
+
+    /// Finds the outcome of the fenced commit. `error` is the result if that stays unknown.
+    async fn reopen(self, error: Error) -> Result<Option<Self>, Error> {
+        let query_state = async || Some(query_durable_state(&self.store, &self.name).await.ok()?.1);
+        // The query spares the fence to an owner that has opened the stored file.
+        match query_state().await {
+            Some(state) if self.is_applied(&state) => return Ok(None),
+            Some(state) if self.may_write_again(&state) => {}
+            _ => return Err(error),
+        }
+        let (store, local_files) = (self.store.clone(), self.local_files.clone());
+        match Self::open(store, local_files, self.name.clone(), self.mode).await {
+            Ok(next) if self.may_write_again(&next.state) => Ok(Some(next)),
+            Ok(next) => {
+                let is_applied = self.is_applied(&next.state);
+                next.cancel().await;
+                if is_applied { Ok(None) } else { Err(error) }
+            }
+            Err(existence @ Error::AlreadyExists(_)) => match query_state().await {
+                Some(state) if self.is_applied(&state) => Ok(None),
+                Some(state) if state.exists && self.may_write_again(&state) => Err(existence),
+                _ => Err(error),
+            },
+            Err(_) => Err(error),
+        }
+    }
+
+    /// Returns whether the log with `state` has this upload's commit.
+    fn is_applied(&self, state: &LogState) -> bool {
+        state.exists && state.get_timeline() == self.state.get_next_timeline()
+    }
+
+    /// Returns whether the log with `state` lacks this upload's commit, and has no rival's file that
+    /// the upload would overwrite.
+    fn may_write_again(&self, state: &LogState) -> bool {
+        let has_same_timeline =
+            self.state.exists && state.get_timeline() == self.state.get_timeline();
+        state.commit_sequence == self.state.commit_sequence
+            || has_same_timeline
+            || self.mode == UploadMode::Create && !self.has_committed
+    }
 }
 
-fn encode_image(mut image: Vec<u8>, mut local: LocalPages) -> EncodedFile {
-    let file_size = image.len() as u64;
-    image.resize(image.len().next_multiple_of(PAGE_SIZE), 0);
-    let pages = image.as_chunks().0;
-    let mut patches = Vec::with_capacity(image.len() + image.len() / 128);
-    for (page, page_index) in pages.iter().zip(0..) {
+async fn renew_lease(writer: Arc<Writer>) {
+    while writer.confirm_ownership().await.is_ok() {
+        tokio::time::sleep(REPLACEMENT_LEASE / 5).await;
+    }
+}
+
+/// Returns the patches of `length` bytes of `image` from `offset`, and writes them to `local`.
+fn encode_part(
+    image: &dyn Image,
+    offset: u64,
+    length: usize,
+    local: &mut LocalPages,
+) -> Result<Vec<u8>, Error> {
+    let mut bytes = vec![0; length.next_multiple_of(PAGE_SIZE)];
+    image.read_exact_at(&mut bytes[..length], offset)?;
+    let (pages, first_index) = (bytes.as_chunks().0, (offset / PAGE_SIZE as u64) as u32);
+    let mut patches = Vec::with_capacity(bytes.len() + bytes.len() / 128);
+    for (page, page_index) in pages.iter().zip(first_index..) {
         patch::encode_difference(page_index, None, page, &mut patches);
     }
-    local.write(0, pages);
-    EncodedFile { file_size, patches, local }
+    local.write(first_index, pages);
+    Ok(patches)
 }

@@ -30,13 +30,9 @@ impl Database {
     /// Reads the schema, so that the first call need not wait for its pages.
     pub(crate) async fn open(queue: Arc<CallQueue>) -> Result<Self, Error> {
         let database = Self { queue };
-        match database.execute(|_| Ok::<_, Error>(())).await {
-            Ok(_) => Ok(database),
-            Err(Error::Stopped(StopReason::DurabilityTimeout)) => Err(Error::Unavailable(
-                "the database's schema did not arrive within durability_timeout".into(),
-            )),
-            Err(error) => Err(error),
-        }
+        let read_schema = async || database.execute(|_| Ok::<_, Error>(())).await.map(drop);
+        database.queue.generation.finish_open(read_schema).await?;
+        Ok(database)
     }
 
     /// Queues `closure`, which runs at most once, on a library thread and in a transaction. That
@@ -210,7 +206,7 @@ impl Database {
     /// local pages are kept for the next open on this host. Dropping the future cancels nothing.
     ///
     /// # Errors
-    /// [`Error::Stopped`] if the generation had stopped, or stops before the flush completes, and
+    /// [`Error::Stopped`] if a commit or the end of the generation does not become durable, and
     /// [`Error::DiscardedCall`].
     pub async fn close(self) -> Result<(), Error> {
         self.queue.generation.close().await

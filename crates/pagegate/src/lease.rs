@@ -16,12 +16,14 @@ use std::task::{Context, Poll, ready};
 use futures_channel::oneshot as result_channel;
 use pagegate_host::{CallTiming, Error, LocalGeneration, StopReason, Task};
 use pagegate_vfs::{
-    CallMode, CommitEnd, Failure, MissPolicy, PendingCommit, RowCounts, SqlConnection, Transaction,
+    CallMode, CommitEnd, Failure, MissPolicy, PendingCommit, RowCounts, SqlConnection,
+    SqliteHeader, Transaction,
 };
 use parking_lot::Mutex;
 use tokio::sync::oneshot;
 
 use crate::gated::Gated;
+use crate::pool::ConnectionSource;
 use crate::queue::{CallQueue, Continuation, Turn};
 use crate::reentrancy::run_as_closure;
 use crate::ticket::{Ticket, Verdict};
@@ -89,6 +91,14 @@ impl Lease {
     pub fn start_session(&mut self) {
         assert!(matches!(self.state, LeaseState::NotApplied), "the call has begun already");
         self.turn.connections.start_session();
+    }
+
+    /// Moves the session of `source`, which is of the same timeline, to this database.
+    pub fn take_session(&mut self, source: &mut Self) {
+        assert!(matches!(self.state, LeaseState::NotApplied), "the call has begun already");
+        let [own, other] = [&*self, &*source].map(|lease| lease.get_generation().get_timeline());
+        assert_eq!(own, other, "SQLite would keep the schema of another database");
+        self.turn.connections = std::mem::take(&mut source.turn.connections);
     }
 
     pub(crate) fn get_generation(&self) -> &Arc<LocalGeneration> {
@@ -160,6 +170,9 @@ impl Lease {
         let CallQueue { generation, context, setup, .. } = &**queue;
         generation.check_running()?;
         generation.mark_used();
+        if generation.is_read_only() {
+            apply_remote_commits(generation, connections)?;
+        }
         let mut connection = connections.acquire(
             generation,
             mode,
@@ -383,6 +396,22 @@ impl Drop for Lease {
     fn drop(&mut self) {
         drop(self.end());
     }
+}
+
+/// Moves a read-only database to its latest commit, whose schema may need other connections.
+#[cold]
+fn apply_remote_commits(
+    generation: &LocalGeneration,
+    connections: &mut ConnectionSource,
+) -> Result<(), StopReason> {
+    let read_layout =
+        || generation.cache.lock().get_first_page().map(|it| SqliteHeader(&it.header).get_layout());
+    let layout = read_layout();
+    generation.apply_remote_commits()?;
+    if layout.is_none() || read_layout() != layout {
+        connections.forget_schema();
+    }
+    Ok(())
 }
 
 /// Waits for as long as the database's own commits make progress.

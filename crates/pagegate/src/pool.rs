@@ -247,6 +247,13 @@ impl ConnectionSource {
         }
     }
 
+    /// Records that another host has changed the schema. A session's connection notices that itself.
+    pub fn forget_schema(&mut self) {
+        if !matches!(self.sharing, Sharing::Session | Sharing::LostSession) {
+            (self.kept, self.sharing) = (None, Sharing::Unknown);
+        }
+    }
+
     /// Frees what an idle database does not need.
     pub fn release_memory(&mut self) {
         if let Sharing::Pool(pool) = &self.sharing

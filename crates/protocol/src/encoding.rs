@@ -21,6 +21,7 @@ enum EncodedKind {
     StartFormat2 { name: DatabaseName, exists: bool, issues_tickets: bool, loss_marker: u32 },
     Close,
     WakeBatch(Option<WakeTime>),
+    StartReplacement { name: DatabaseName, exists: bool, loss_marker: u32 },
 }
 
 #[derive(Serialize, Deserialize)]
@@ -45,6 +46,9 @@ impl From<RecordKind> for EncodedKind {
                 StartFormat::Version2 { issues_tickets, loss_marker } => {
                     Self::StartFormat2 { name, exists, issues_tickets, loss_marker }
                 }
+                StartFormat::Replacement { loss_marker } => {
+                    Self::StartReplacement { name, exists, loss_marker }
+                }
             },
             RecordKind::Close => Self::Close,
             RecordKind::WakeBatch(time) => Self::WakeBatch(time),
@@ -63,6 +67,9 @@ impl From<EncodedKind> for RecordKind {
             EncodedKind::StartFormat2 { name, exists, issues_tickets, loss_marker } => {
                 let format = StartFormat::Version2 { issues_tickets, loss_marker };
                 Self::Start { name, exists, format }
+            }
+            EncodedKind::StartReplacement { name, exists, loss_marker } => {
+                Self::Start { name, exists, format: StartFormat::Replacement { loss_marker } }
             }
             EncodedKind::Close => Self::Close,
             EncodedKind::WakeBatch(time) => Self::WakeBatch(time),
@@ -103,6 +110,7 @@ enum EncodedState {
     NamedFormat1(DatabaseName, StateFormat1),
     Format2(StateFormat2),
     WithWakeTime(StateFormat2, WakeTime),
+    Replacing(StateFormat2, Option<WakeTime>),
 }
 
 #[derive(Serialize, Deserialize)]
@@ -134,8 +142,15 @@ impl From<&LogState> for EncodedState {
     fn from(state: &LogState) -> Self {
         let LogState { exists, file_size, commit_sequence, .. } = *state;
         let (name, history) = (state.name.clone(), state.history.iter());
-        let Some(&Lineage { timeline, loss_marker, creator, last_expired, is_closed, wake_time }) =
-            state.lineage.as_deref()
+        let Some(&Lineage {
+            timeline,
+            loss_marker,
+            creator,
+            last_expired,
+            is_closed,
+            wake_time,
+            is_replacing,
+        }) = state.lineage.as_deref()
         else {
             let history = history.map(|entry| (entry.last, entry.commit_sequence)).collect();
             let fields = StateFormat1 { exists, file_size, commit_sequence, history };
@@ -160,6 +175,7 @@ impl From<&LogState> for EncodedState {
             is_closed,
         };
         match wake_time {
+            _ if is_replacing => Self::Replacing(fields, wake_time),
             Some(time) => Self::WithWakeTime(fields, time),
             None => Self::Format2(fields),
         }
@@ -177,7 +193,7 @@ impl StateFormat1 {
 }
 
 impl StateFormat2 {
-    fn into_state(self, head: Head, wake_time: Option<WakeTime>) -> LogState {
+    fn into_state(self, head: Head, wake_time: Option<WakeTime>, is_replacing: bool) -> LogState {
         let Self { name, exists, file_size, commit_sequence, history, .. } = self;
         let Self { timeline, loss_marker, creator, last_expired, is_closed, .. } = self;
         let decode_entry = |(first, last, commit_sequence): (_, Option<_>, _)| HistoryEntry {
@@ -187,8 +203,15 @@ impl StateFormat2 {
         };
         let history = history.into_iter().map(decode_entry).collect();
         let timeline = Timeline(timeline);
-        let lineage =
-            Lineage { timeline, loss_marker, creator, last_expired, is_closed, wake_time };
+        let lineage = Lineage {
+            timeline,
+            loss_marker,
+            creator,
+            last_expired,
+            is_closed,
+            wake_time,
+            is_replacing,
+        };
         let lineage = Some(Box::new(lineage));
         LogState { head, name, exists, file_size, commit_sequence, history, lineage }
     }
@@ -206,8 +229,9 @@ impl<'de> Deserialize<'de> for LogState {
         Ok(match state {
             EncodedState::UnnamedFormat1(fields) => fields.into_state(head, None),
             EncodedState::NamedFormat1(name, fields) => fields.into_state(head, Some(name)),
-            EncodedState::Format2(fields) => fields.into_state(head, None),
-            EncodedState::WithWakeTime(fields, time) => fields.into_state(head, Some(time)),
+            EncodedState::Format2(fields) => fields.into_state(head, None, false),
+            EncodedState::WithWakeTime(fields, time) => fields.into_state(head, Some(time), false),
+            EncodedState::Replacing(fields, time) => fields.into_state(head, time, true),
         })
     }
 }

@@ -9,6 +9,8 @@
 //! By invariant 3, every ticket of any other ended generation of the timeline has survived. That is
 //! why a clean close needs no entry.
 
+use xxhash_rust::xxh3::xxh3_64_with_seed;
+
 use crate::{
     DatabaseName, Generation, Head, Record, RecordKind, SessionId, StartFormat, Timeline, WakeTime,
 };
@@ -61,6 +63,8 @@ pub(crate) struct Lineage {
     /// Whether the head's generation has issued no ticket above `commit_sequence`, and never will.
     pub is_closed: bool,
     pub wake_time: Option<WakeTime>,
+    /// Whether the next batch of the head's generation replaces the file.
+    pub is_replacing: bool,
 }
 
 impl LogState {
@@ -83,12 +87,16 @@ impl LogState {
     pub fn apply(&mut self, record: &Record) {
         match &record.kind {
             RecordKind::Chunk => return self.head = record.get_head(),
-            RecordKind::Batch => self.exists = true,
+            RecordKind::Batch => self.complete_batch(),
             RecordKind::WakeBatch(time) => {
-                self.exists = true;
+                self.complete_batch();
                 self.lineage.iter_mut().for_each(|it| it.wake_time = *time);
             }
-            RecordKind::Close => self.lineage.iter_mut().for_each(|it| it.is_closed = true),
+            RecordKind::Close => {
+                self.lineage
+                    .iter_mut()
+                    .for_each(|it| (it.is_closed, it.is_replacing) = (true, false));
+            }
             RecordKind::Start { name, exists, format } => {
                 let is_continued = self.exists && *exists;
                 if !is_continued {
@@ -100,6 +108,10 @@ impl LogState {
                     StartFormat::Version2 { issues_tickets, loss_marker } => {
                         self.start_generation(record, is_continued, issues_tickets, loss_marker);
                     }
+                    StartFormat::Replacement { loss_marker } => {
+                        self.start_generation(record, is_continued, true, loss_marker);
+                        self.lineage.iter_mut().for_each(|it| it.is_replacing = true);
+                    }
                 }
                 self.name = Some(name.clone());
                 self.exists = *exists;
@@ -108,6 +120,18 @@ impl LogState {
         self.head = record.get_head();
         self.commit_sequence = record.commit_sequence;
         self.file_size = record.file_size;
+    }
+
+    fn complete_batch(&mut self) {
+        self.exists = true;
+        if self.is_replacing() {
+            let timeline = self.get_next_timeline().expect("a replacement has a lineage");
+            self.history.clear();
+            self.lineage.iter_mut().for_each(|lineage| {
+                (lineage.timeline, lineage.last_expired) = (timeline, Generation::default());
+                (lineage.wake_time, lineage.is_replacing) = (None, false);
+            });
+        }
     }
 
     fn start_generation(
@@ -125,6 +149,7 @@ impl LogState {
             last_expired: Generation::default(),
             is_closed: false,
             wake_time: None,
+            is_replacing: false,
         };
         let previous = self.lineage.as_deref().filter(|_| is_continued);
         let mut lineage = previous.copied().unwrap_or(new_lineage);
@@ -139,7 +164,7 @@ impl LogState {
             lineage.last_expired =
                 self.add_history_entry(previous.is_some()).unwrap_or(lineage.last_expired);
         }
-        lineage.is_closed = !issues_tickets;
+        (lineage.is_closed, lineage.is_replacing) = (!issues_tickets, false);
         **self.lineage.get_or_insert_with(|| Box::new(lineage)) = lineage;
     }
 
@@ -176,6 +201,23 @@ impl LogState {
     /// opened since format 1 has none.
     pub fn get_timeline(&self) -> Option<Timeline> {
         self.lineage.as_ref().map(|lineage| lineage.timeline)
+    }
+
+    /// Returns whether the head's generation has begun a replacement, and has not ended it.
+    pub fn is_replacing(&self) -> bool {
+        self.lineage.as_ref().is_some_and(|lineage| lineage.is_replacing)
+    }
+
+    /// Returns the timeline that the log has after the next batch of the head's generation.
+    pub fn get_next_timeline(&self) -> Option<Timeline> {
+        let timeline = self.get_timeline()?;
+        // The nonce is random. The hash of a batch is unknown where batches are merged.
+        let nonce = self.head.generation.nonce.to_le_bytes();
+        Some(if self.is_replacing() {
+            Timeline(xxh3_64_with_seed(&nonce, timeline.0))
+        } else {
+            timeline
+        })
     }
 
     /// Returns whether a generation above `generation` created the existing database.

@@ -63,6 +63,11 @@ pub enum StartFormat {
         /// The number of losses that an operator has accepted for the shard.
         loss_marker: u32,
     },
+    /// As `Version2` with tickets. The generation's first batch has every page of another file: it
+    /// starts a timeline, and clears the history of outcomes.
+    Replacement {
+        loss_marker: u32,
+    },
 }
 
 impl RecordKind {
@@ -150,6 +155,7 @@ impl Record {
                     StartFormat::Version2 { issues_tickets, loss_marker } => {
                         (4 + 2 * u64::from(issues_tickets), loss_marker.into())
                     }
+                    StartFormat::Replacement { loss_marker } => (10, loss_marker.into()),
                 };
                 (kind + u64::from(*exists), xxh3_64_with_seed(name.as_str().as_bytes(), seed))
             }

@@ -196,6 +196,17 @@ impl TransferAssembler {
         self.transfer.count_bytes()
     }
 
+    /// Removes the patch lists and the records that have arrived, so that a receiver holds none for
+    /// long. Each result, and that of the last part, has the snapshot's state.
+    pub fn take_received(&mut self) -> Transfer {
+        let Transfer { snapshot, records, durable_index } = &mut self.transfer;
+        let snapshot = snapshot.as_mut().map(|snapshot| Snapshot {
+            patch_lists: std::mem::take(&mut snapshot.patch_lists),
+            ..snapshot.clone()
+        });
+        Transfer { snapshot, records: std::mem::take(records), durable_index: *durable_index }
+    }
+
     /// Adds `part` if it is the next one, and returns the transfer after its last part.
     pub fn add_part(&mut self, part: TransferPart) -> Option<Transfer> {
         if part.previous_fingerprint != self.fingerprint {

@@ -12,11 +12,7 @@
 
 use std::time::Duration;
 
-use bytes::Bytes;
-use pagegate_protocol::{
-    Generation, Head, Incarnations, LogState, Page, Rank, Record, Reply, Transfer, count_pages,
-    patch,
-};
+use pagegate_protocol::{Generation, Incarnations, LogState, Rank, Reply};
 
 use crate::Votes;
 use crate::client::{MAX_ATTEMPT_TIMEOUT, get_attempt_timeout};
@@ -39,6 +35,11 @@ impl ReplicaState {
             return None;
         };
         Some((Self { log: *state, promised, durable_index }, incarnations))
+    }
+
+    /// Returns whether the head is known to be durable, whatever the replicas have promised since.
+    pub fn is_declared_durable(&self) -> bool {
+        self.durable_index == self.log.head.position.index
     }
 
     fn get_rank(&self) -> Rank {
@@ -137,8 +138,7 @@ impl HeadSearch {
                 candidates.push(lowest);
             }
             candidates.extend(quorum.into_iter().filter(|(_, state)| {
-                state.durable_index == state.log.head.position.index
-                    || has_bug(Bug::ExportUnconfirmedTail)
+                state.is_declared_durable() || has_bug(Bug::ExportUnconfirmedTail)
             }));
         }
         let required_rank = self.required_rank?;
@@ -147,44 +147,5 @@ impl HeadSearch {
             count_branch("export: no durable head yet");
         }
         candidates.first().map(|(slot, state)| (*slot, &state.log))
-    }
-}
-
-/// A database at one head.
-#[derive(Debug)]
-pub struct DatabaseCopy {
-    pub state: LogState,
-    patch_lists: Vec<Bytes>,
-}
-
-impl DatabaseCopy {
-    /// Returns the contents of a full `transfer` at `head`, or at its snapshot if that is later: a
-    /// snapshot is always durable. Returns `None` if `transfer` is malformed or lacks `head`.
-    pub fn from_transfer(transfer: Transfer, head: Head) -> Option<Self> {
-        let is_valid = transfer.is_valid();
-        let Transfer { snapshot, mut records, .. } = transfer;
-        let snapshot = snapshot.unwrap_or_default();
-        let (mut state, mut patch_lists) = (snapshot.state, snapshot.patch_lists);
-        let is_contiguous =
-            records.first().is_none_or(|first| first.previous == state.head.position);
-        let is_folded = state.head.position.index > head.position.index
-            && state.head.generation >= head.generation;
-        records.retain(|record| record.previous.index < head.position.index);
-        records.iter().for_each(|record| state.apply(record));
-        patch_lists.extend(Record::collect_patches(records).into_iter().map(|(_, list)| list));
-        (is_valid && is_contiguous && (is_folded || state.head == head))
-            .then_some(Self { state, patch_lists })
-    }
-
-    /// Iterates over the pages of the file. An error is the index of a missing or damaged page.
-    pub fn iter_pages(&self) -> impl Iterator<Item = Result<Page, u32>> {
-        let mut page_patches = vec![Vec::new(); count_pages(self.state.file_size) as usize];
-        for patch in self.patch_lists.iter().flat_map(|list| patch::iter_patches(list)) {
-            if let Some(patches) = page_patches.get_mut(patch.page_index as usize) {
-                patches.push(patch);
-            }
-        }
-        let pages = page_patches.into_iter().map(patch::build_page);
-        pages.zip(0..).map(|(page, page_index)| page.ok_or(page_index))
     }
 }

@@ -3,7 +3,7 @@
 //!
 //! - [`client::Client`] is the host's side: open, flush, page reads.
 //! - [`replica::Replica`] is the storage node's side: promises, appends, restart, catch-up.
-//! - [`export`] chooses and assembles a copy that takes no generation.
+//! - [`export`] chooses the head of a copy that takes no generation, and [`database_copy`] stores it.
 //! - [`page_copy`] keeps a copy of the pages current, for a later open.
 //!
 //! They tolerate lost, duplicated, delayed and reordered messages. `now` is any monotonic time;
@@ -11,6 +11,7 @@
 #![forbid(unsafe_code)]
 
 pub mod client;
+pub mod database_copy;
 pub mod export;
 pub mod instrumentation;
 pub mod listing;

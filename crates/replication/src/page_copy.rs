@@ -89,6 +89,13 @@ impl<S: PageStorage> PageCopy<S> {
         Self { timeline, position, file_size, present_page_count, storage }
     }
 
+    /// `storage` has every page of `state`, which is durable and whose head is no chunk.
+    pub fn from_complete_pages(storage: S, state: &LogState) -> Self {
+        let (timeline, position, file_size) =
+            (state.get_timeline(), state.head.position, state.file_size);
+        Self { timeline, position, file_size, present_page_count: count_pages(file_size), storage }
+    }
+
     pub fn get_position(&self) -> Position {
         self.position
     }

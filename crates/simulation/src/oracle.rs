@@ -35,6 +35,9 @@ struct Entry {
     send_order: usize,
     /// Whether the generation cannot issue a ticket for a later commit.
     is_final: bool,
+    /// Whether the generation's next batch replaces the file, and whether this record has done so.
+    is_replacing: bool,
+    has_replaced: bool,
 }
 
 /// An open's answer that the database did or did not exist at some time during the call.
@@ -53,6 +56,8 @@ pub(crate) struct Oracle {
     /// The durable chain, by index. It starts with the empty log.
     chain: Vec<Position>,
     tickets: BTreeMap<Generation, IssuedTickets>,
+    /// The timeline that each generation of a replacement has announced.
+    replacements: BTreeMap<Generation, Timeline>,
     existence_claims: Vec<ExistenceClaim>,
     /// Whether an operator has accepted a loss.
     pub has_abandoned_history: bool,
@@ -61,7 +66,15 @@ pub(crate) struct Oracle {
 impl Oracle {
     pub fn new(database: usize, id: DatabaseId) -> Self {
         let (generation, previous, contents) = Default::default();
-        let root = Entry { generation, previous, contents, send_order: 0, is_final: true };
+        let root = Entry {
+            generation,
+            previous,
+            contents,
+            send_order: 0,
+            is_final: true,
+            is_replacing: false,
+            has_replaced: false,
+        };
         Self {
             database,
             id,
@@ -69,6 +82,7 @@ impl Oracle {
             hashes: BTreeMap::new(),
             chain: vec![Position::default()],
             tickets: BTreeMap::new(),
+            replacements: BTreeMap::new(),
             existence_claims: Vec::new(),
             has_abandoned_history: false,
         }
@@ -143,8 +157,19 @@ impl Oracle {
         let (previous, send_order) = (record.previous, self.entries.len());
         let is_final = record.kind == RecordKind::Close
             || matches!(mode, OpenMode::Delete | OpenMode::Recover { .. });
-        self.entries
-            .insert(position, Entry { generation, previous, contents, send_order, is_final });
+        let has_replaced = parent.is_replacing && record.kind.is_batch();
+        let is_replacing =
+            if is_start { mode == OpenMode::Replace } else { parent.is_replacing && !has_replaced };
+        let entry = Entry {
+            generation,
+            previous,
+            contents,
+            send_order,
+            is_final,
+            is_replacing,
+            has_replaced,
+        };
+        self.entries.insert(position, entry);
         true
     }
 
@@ -210,7 +235,7 @@ impl Oracle {
                 OpenMode::Existing | OpenMode::Recover { .. } => existed,
                 OpenMode::Import => !existed,
                 // An earlier attempt of the same delete may have taken effect.
-                OpenMode::ExistingOrCreate | OpenMode::Delete => true,
+                OpenMode::ExistingOrCreate | OpenMode::Replace | OpenMode::Delete => true,
             },
             "wrong existence: {mode:?} succeeded on database {}",
             self.database
@@ -221,6 +246,12 @@ impl Oracle {
         }
         self.check_outcomes(state);
         let timeline = state.get_timeline().expect("an open returns a timeline");
+        if mode == OpenMode::Replace {
+            // Its tickets stay inside the library, which compares timelines instead.
+            let timeline = state.get_next_timeline().expect("an open returns a timeline");
+            self.replacements.insert(head.generation, timeline);
+            return;
+        }
         self.tickets.insert(
             head.generation,
             IssuedTickets { timeline, last_sequence: state.commit_sequence, is_withdrawn: false },
@@ -234,14 +265,25 @@ impl Oracle {
 
     /// Checks `get_outcome` for each earlier generation's last surviving ticket and its lost ones.
     fn check_outcomes(&self, state: &LogState) {
-        // The last record of each generation since the database was created.
-        let mut last_entries = BTreeMap::new();
+        // The last record of each generation since the database was created or replaced.
+        let (mut last_entries, mut replacer) = (BTreeMap::new(), None);
         let entries = self.chain[..state.head.position.index as usize].iter().rev();
         for entry in entries.map(|position| self.get_entry(*position)) {
             if !state.exists || !entry.contents.exists {
                 break;
             }
             last_entries.entry(entry.generation).or_insert(entry);
+            if entry.has_replaced {
+                replacer = Some(entry.generation);
+                break;
+            }
+        }
+        for (&generation, &timeline) in self.replacements.range(..state.head.generation) {
+            let is_current = state.exists && state.get_timeline() == Some(timeline);
+            assert!(
+                is_current == (replacer == Some(generation)) || self.has_abandoned_history,
+                "wrong timeline: {state:?} follows the replacement of {replacer:?}, not of {generation}"
+            );
         }
         for (&generation, tickets) in self.tickets.range(..state.head.generation) {
             let end = last_entries.get(&generation).map(|entry| entry.contents.commit_sequence);

@@ -143,6 +143,7 @@ impl Action {
     /// The actions that some seeds add to those.
     pub(crate) const PREFETCH_WEIGHTS: [(Self, u32); 2] =
         [(Self::Prefetch, 40), (Self::CommitCollision, 10)];
+    pub(crate) const REPLACEMENT_WEIGHT: (Self, u32) = (Self::Open(OpenMode::Replace), 3);
 }
 
 impl Simulation {

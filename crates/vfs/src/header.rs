@@ -15,7 +15,7 @@ pub(crate) const COUNTER_RANGES: [Range<usize>; 2] = [24..28, 92..100];
 const UNUSED_RANGE: Range<usize> = 72..92;
 
 /// The result of [`SqliteHeader::get_layout`].
-pub(crate) type Layout = [u32; 8];
+pub type Layout = [u32; 8];
 
 /// The start of a database file. Its fields are not validated.
 #[derive(Clone, Copy)]
@@ -66,7 +66,7 @@ impl SqliteHeader<'_> {
 
     /// Returns the fields that a connection keeps: the page layout, the schema's cookie and format,
     /// the cache size, the vacuum mode and the text encoding.
-    pub(crate) fn get_layout(self) -> Layout {
+    pub fn get_layout(self) -> Layout {
         [16, 20, 40, 44, 48, 52, 56, 64].map(|offset| self.read_u32(offset))
     }
 

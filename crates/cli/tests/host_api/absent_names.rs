@@ -70,9 +70,8 @@ async fn timeout_of_an_open_names_its_cause() {
     .await;
 }
 
-/// A known issue: an open that has lost to the delete tries again without another query.
+/// An open that has lost to the delete tries again without another query, and fences the import.
 #[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "opens that found no database stopped a restore")]
 async fn opens_beside_a_delete_let_the_next_import_finish() {
     let cluster = TestCluster::start_with(|it| it.latency = "15ms..40ms".parse().unwrap()).await;
     let hosts = [cluster.connect_host().await, cluster.connect_host().await];
@@ -103,9 +102,7 @@ async fn opens_beside_a_delete_let_the_next_import_finish() {
     }
 }
 
-/// A known issue: an import that stalls after its promises cannot be told from an abandoned one.
 #[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "the open has fenced the stalled generation")]
 async fn open_that_finds_no_database_fences_no_stalled_import() {
     let cluster = TestCluster::start().await;
     let host = cluster.connect_host().await;

@@ -29,9 +29,9 @@ async fn flusher_panic_fails_blocked_writers_and_new_tickets() {
     let configure = |config: &mut HostConfig| {
         (config.database_backlog_mib, config.flusher_thread_count) = (1, 1);
         config.durability_timeout = Duration::from_secs(3600);
+        config.open_timeout = Duration::from_secs(10);
     };
     let host = cluster.connect_host_with(configure).await;
-    let trigger = host.open_or_create("trigger").await.unwrap();
     let idle = host.open_or_create("idle").await.unwrap();
     let mut awaiting = ModeledDatabase::create(&host, "awaiting").await;
     let mut blocking = ModeledDatabase::create(&host, "blocking").await;
@@ -51,9 +51,10 @@ async fn flusher_panic_fails_blocked_writers_and_new_tickets() {
     let blocking_write = tokio::task::spawn_blocking(move || call.durable_blocking());
     await_with_timeout("the blocking writer to start", has_started).await.unwrap();
 
-    let (mut stopped, waker) = (pin!(trigger.stopped()), Waker::from(Arc::new(PanickingWaker)));
-    assert!(stopped.as_mut().poll(&mut Context::from_waker(&waker)).is_pending());
-    drop(trigger);
+    // The flusher wakes this open at its timeout.
+    let (mut open, waker) =
+        (pin!(host.open_or_create("trigger")), Waker::from(Arc::new(PanickingWaker)));
+    assert!(open.as_mut().poll(&mut Context::from_waker(&waker)).is_pending());
     for error in [
         await_with_timeout("the awaiting writer", awaiting_write).await.unwrap_err(),
         match await_with_timeout("the blocking writer", blocking_write).await.unwrap() {

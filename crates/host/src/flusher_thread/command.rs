@@ -36,6 +36,11 @@ pub(super) enum Command {
         patches: Vec<u8>,
         timing: CallTiming,
     },
+    /// The leading patches of the session's next commit.
+    Chunk {
+        session: SessionId,
+        patches: Vec<u8>,
+    },
     /// A slow call without a commit. It ends once the earlier commits are durable.
     SlowCall {
         session: SessionId,

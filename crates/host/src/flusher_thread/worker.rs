@@ -215,6 +215,7 @@ impl Worker {
                 client.commit(session, patches, file_size, now);
                 output.sample_commit(session, timing);
             }
+            Command::Chunk { session, patches } => client.add_chunk(session, patches, now),
             Command::SlowCall { session, timing } => output.add_slow_call(session, timing),
             Command::Open { session, request, timeout, account, responder } => {
                 let name = request.name.clone();

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
-use pagegate_protocol::{DatabaseName, FetchedPage, Position, SessionId};
+use pagegate_protocol::{DatabaseName, FetchedPage, Generation, LogState, Position, SessionId};
 use pagegate_replication::client::{
     OpenMode, OpenRequest, Opened, ReadPriority, ReadRequest, StopReason,
 };
@@ -83,6 +83,20 @@ pub(crate) struct Writer {
 }
 
 impl Writer {
+    /// Returns the writer of a read-only handle at `state`, which no flusher thread knows. Its
+    /// generation is unique, and below every one that has opened a database.
+    pub fn without_session(
+        flusher: Arc<FlusherThread>,
+        account: Arc<Account>,
+        state: &LogState,
+    ) -> Self {
+        let session = generate_session_id();
+        let generation = Generation { nonce: session.to_nonce(0), ..Generation::default() };
+        let progress = Progress::new(generation, state.get_timeline(), state.commit_sequence);
+        let guard = SessionGuard { flusher, session };
+        Self { guard, progress: Arc::new(progress), account }
+    }
+
     /// Appends a commit whose charge the caller has reserved. May take the contents of `patches`.
     pub fn commit(&self, patches: &mut Vec<u8>, file_size: u64, timing: CallTiming) {
         let SessionGuard { ref flusher, session } = self.guard;
@@ -95,6 +109,11 @@ impl Writer {
         inbox.batch.patch_bytes.extend_from_slice(patches);
         let patches = start..start + patches.len();
         flusher.push_command(inbox, Command::Commit { session, file_size, patches, timing });
+    }
+
+    /// Appends the leading patches of the next commit. The caller has reserved a commit's charge.
+    pub fn add_chunk(&self, patches: Vec<u8>) {
+        self.guard.flusher.submit(Command::Chunk { session: self.guard.session, patches });
     }
 
     pub fn report_slow_call(&self, timing: CallTiming) {

@@ -2,6 +2,7 @@
 //!
 //! Invariant: a name has at most one prefetch whose copy has not been taken.
 
+mod follower;
 mod replicas;
 mod task;
 mod window;
@@ -16,6 +17,7 @@ use rustc_hash::FxHashMap;
 use tokio::sync::watch;
 use tokio_util::task::AbortOnDropHandle;
 
+pub(crate) use self::follower::{Follower, copy_pages};
 use self::replicas::ReplicaTraffic;
 use self::task::{PrefetchFailure, PrefetchTask};
 use self::window::DownloadWindow;

@@ -3,12 +3,13 @@
 //! One request is in flight at a time. Each reply has the changes since the previous one together
 //! with its pages, so the copy is always at one position.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
 use pagegate_protocol::{
-    ChangeRequest, Changes, DatabaseName, MAX_READ_PAGE_COUNT, NodeId, REPLICA_COUNT, Reply,
-    Request,
+    ChangeRequest, Changes, DatabaseName, LogState, MAX_READ_PAGE_COUNT, NodeId, REPLICA_COUNT,
+    Reply, Request, patch,
 };
 use pagegate_replication::page_copy::{CopyError, PageCopy};
 use tokio::sync::{OwnedMappedMutexGuard, OwnedMutexGuard, watch};
@@ -64,16 +65,16 @@ impl PrefetchFailure {
 }
 
 /// What one reply did to the copy.
-struct Step {
-    log_index: u64,
-    has_changed: bool,
+pub(super) struct Step {
+    pub state: LogState,
+    pub has_changed: bool,
     /// Whether the copy has an absent page from the task's `next_page_index` on.
     has_absent_pages: bool,
-    is_complete: bool,
+    pub is_complete: bool,
     patch_bytes: usize,
 }
 
-enum StepError {
+pub(super) enum StepError {
     StorageFull,
     /// `duration` excludes the wait for the window while other prefetches got replies.
     Replica {
@@ -96,6 +97,25 @@ pub(super) struct PrefetchTask {
     /// The page at which the current pass over the file continues.
     next_page_index: u32,
     failure_count: u32,
+    /// For a read-only handle, the pages that the replies have changed. Its copy never returns to an
+    /// earlier position, not even of another timeline.
+    pub changed_pages: Option<BTreeSet<u32>>,
+}
+
+/// When a complete copy polls next.
+pub(super) struct PollSchedule {
+    interval: Duration,
+    /// The latest reply predicts the size of the next, in proportion if more time has passed.
+    reply_time: Instant,
+    reply_bytes: usize,
+    reply_period: Duration,
+}
+
+impl PollSchedule {
+    pub fn new() -> Self {
+        let (interval, reply_time) = (MIN_POLL_INTERVAL, Instant::now());
+        Self { interval, reply_time, reply_bytes: 0, reply_period: interval }
+    }
 }
 
 impl PrefetchTask {
@@ -120,6 +140,7 @@ impl PrefetchTask {
             replica_number,
             next_page_index,
             failure_count,
+            changed_pages: None,
         }
     }
 
@@ -129,7 +150,10 @@ impl PrefetchTask {
         let is_downloaded = download.is_ok();
         result.send_replace(Some(download));
         if is_downloaded {
-            self.follow_changes().await;
+            let mut schedule = PollSchedule::new();
+            loop {
+                drop(self.poll_changes(&mut schedule).await);
+            }
         }
     }
 
@@ -160,7 +184,10 @@ impl PrefetchTask {
                     (pass_count, self.next_page_index) = (pass_count + 1, 0);
                     continue;
                 }
-                Ok(step) if step.log_index >= latest.index || Instant::now() >= deadline => {
+                Ok(step)
+                    if step.state.head.position.index >= latest.index
+                        || Instant::now() >= deadline =>
+                {
                     return Ok(());
                 }
                 Ok(_) => (self.replica_number, self.next_page_index) = (self.replica_number + 1, 0),
@@ -177,33 +204,32 @@ impl PrefetchTask {
         }
     }
 
-    async fn follow_changes(&mut self) {
-        let (mut interval, traffic) = (MIN_POLL_INTERVAL, self.traffic.clone());
-        // The latest reply predicts the size of the next, in proportion if more time has passed.
-        let (mut reply_time, mut reply_bytes, mut reply_period) = (Instant::now(), 0, interval);
-        loop {
-            // Asking the replicas in turn keeps their connections open, and passes one that lags.
-            (self.replica_number, self.next_page_index) = (self.replica_number + 1, 0);
-            sleep(interval).await;
-            let factor = reply_time.elapsed().div_duration_f64(reply_period).max(1.0);
-            let permit = traffic.admit_poll((reply_bytes as f64 * factor) as usize).await;
-            for _ in 0..REPLICA_COUNT {
-                self.replica_number += usize::from(traffic.is_silent(self.select_replica().0));
-            }
-            let mut step = self.run_step(None).await;
-            drop(permit);
-            if let Ok(step) = &step {
-                (reply_bytes, reply_period) = (step.patch_bytes, reply_time.elapsed());
-                reply_time = Instant::now();
-            }
-            while let Ok(Step { has_absent_pages: true, .. }) = step {
-                step = self.run_step(None).await;
-            }
-            interval = match step {
-                Ok(Step { has_changed: true, .. }) => MIN_POLL_INTERVAL,
-                _ => (interval * 2).min(MAX_POLL_INTERVAL),
-            };
+    /// Waits for the next poll, applies its changes, and makes one pass over the absent pages.
+    pub async fn poll_changes(&mut self, schedule: &mut PollSchedule) -> Result<Step, StepError> {
+        let PollSchedule { interval, reply_time, reply_bytes, reply_period } = schedule;
+        // Asking the replicas in turn keeps their connections open, and passes one that lags.
+        (self.replica_number, self.next_page_index) = (self.replica_number + 1, 0);
+        sleep(*interval).await;
+        let (traffic, factor) =
+            (self.traffic.clone(), reply_time.elapsed().div_duration_f64(*reply_period).max(1.0));
+        let permit = traffic.admit_poll((*reply_bytes as f64 * factor) as usize).await;
+        for _ in 0..REPLICA_COUNT {
+            self.replica_number += usize::from(traffic.is_silent(self.select_replica().0));
         }
+        let mut step = self.run_step(None).await;
+        drop(permit);
+        if let Ok(step) = &step {
+            (*reply_bytes, *reply_period) = (step.patch_bytes, reply_time.elapsed());
+            *reply_time = Instant::now();
+        }
+        while let Ok(Step { has_absent_pages: true, .. }) = step {
+            step = self.run_step(None).await;
+        }
+        *interval = match step {
+            Ok(Step { has_changed: true, .. }) => MIN_POLL_INTERVAL,
+            _ => (*interval * 2).min(MAX_POLL_INTERVAL),
+        };
+        step
     }
 
     /// Reads the changes, and as many absent pages as the window allows. The wait for the window
@@ -216,9 +242,10 @@ impl PrefetchTask {
         let is_poll = window_timeout.is_none() && page_indexes.is_empty();
         let (wait_start, window_timeout) =
             (Instant::now(), window_timeout.unwrap_or(Duration::MAX));
+        let window = self.window.clone();
         let permit = tokio::select! {
             biased;
-            permit = self.window.acquire_permit(self.start_time, page_indexes.len()) => permit,
+            permit = window.acquire_permit(self.start_time, page_indexes.len()) => permit,
             () = self.traffic.wait_for_silence(None, wait_start, window_timeout, || true) => {
                 let reason = "the requests of earlier prefetches are unanswered".into();
                 return Err(StepError::Replica { reason, duration: window_timeout });
@@ -336,20 +363,29 @@ impl PrefetchTask {
     }
 
     async fn apply_changes(
-        &self,
+        &mut self,
         changes: Box<Changes>,
         next_page_index: u32,
     ) -> Result<Step, CopyError> {
         self.store.metrics.fetched_page_count.inc_by(changes.pages.len() as u64);
         let mut copy = self.lock_copy().await;
+        if let Some(changed_pages) = &mut self.changed_pages {
+            if changes.state.head.position.index < copy.get_position().index {
+                return Err(CopyError::Outdated);
+            }
+            let lists = changes.patch_lists.iter().filter(|list| patch::is_valid(list));
+            changed_pages
+                .extend(lists.flat_map(|it| patch::iter_patches(it)).map(|it| it.page_index));
+            changed_pages.extend(changes.pages.iter().map(|page| page.page_index));
+        }
         let apply = move || {
             copy.apply_changes(&changes)?;
             Ok(Step {
-                log_index: copy.get_position().index,
                 has_changed: copy.get_position() != changes.since,
                 has_absent_pages: copy.iter_absent_pages(next_page_index).next().is_some(),
                 is_complete: copy.iter_absent_pages(0).next().is_none(),
                 patch_bytes: changes.patch_lists.iter().map(|list| list.len()).sum(),
+                state: changes.state,
             })
         };
         self.store.runtime.run_blocking(apply).await

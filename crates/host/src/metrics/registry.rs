@@ -68,12 +68,14 @@ impl HostMetrics {
     pub fn count_stop(&self, reason: &StopReason) {
         let label = match reason {
             StopReason::Closed => "closed",
-            StopReason::Fenced(_) => "fenced",
+            StopReason::Fenced(_) | StopReason::Replaced => "fenced",
             StopReason::DurabilityTimeout | StopReason::ImportTimeout(_) => "durability_timeout",
             StopReason::Contradiction { .. } => "contradiction",
             StopReason::FlusherFailed => "flusher_failed",
             StopReason::RequiredCallFailed => "required_call_failed",
-            StopReason::InternalError | StopReason::Forked => "internal_error",
+            StopReason::InternalError | StopReason::Forked | StopReason::CopyLost => {
+                "internal_error"
+            }
         };
         self.stop_counts.get_or_create(&[("reason", label)]).inc();
     }

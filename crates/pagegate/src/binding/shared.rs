@@ -51,6 +51,11 @@ impl SharedDatabase {
         Ok(Self(block_on(host.inner.open(name, options.create, options.epoch))?, Arc::default()))
     }
 
+    /// As [`Host::open_read_only`]. The result serves one connection.
+    pub fn open_read_only(host: &Host, name: DatabaseName) -> Result<Self, Error> {
+        Ok(Self(block_on(host.inner.open_read_only(name))?, Arc::default()))
+    }
+
     /// Returns the database's name.
     pub fn get_name(&self) -> &DatabaseName {
         self.0.get_name()

@@ -70,6 +70,8 @@ impl SharedFile {
         if self.lock_level == SQLITE_LOCK_NONE {
             self.file.prefetch_pages();
             self.file.get_generation().mark_used();
+            // A read-only handle has no other connection.
+            self.file.get_generation().apply_remote_commits()?;
         }
         self.file.get_generation().check_running()?;
         Ok(self.locks.lock().lock(&mut self.lock_level, level))

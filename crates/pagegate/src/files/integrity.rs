@@ -5,8 +5,12 @@
 //! whether a row fits a constraint or a full-text index depends on the application's functions and
 //! on its version of SQLite, and an intact backup must never be refused.
 
+use std::sync::Arc;
+
 use pagegate_vfs::SqliteHeader;
 use rusqlite::{Connection, ErrorCode, ffi};
+
+use super::image_file::ImageFile;
 
 /// How the reports of `quick_check` about the structure begin. Most others are about values.
 const STRUCTURE_REPORT_PREFIXES: [&str; 2] = ["*** in database", "wrong # of entries in index"];
@@ -16,26 +20,26 @@ const KEY_ORDER_REPORT_PREFIX: &str = "row not in PRIMARY KEY order for ";
 /// The first bytes of the interior and the leaf pages of an index or a `WITHOUT ROWID` table.
 const INDEX_PAGE_TYPES: [u8; 2] = [2, 10];
 
-/// Returns a description of the first damage in `image`, a database in rollback-journal mode. It
-/// leaves `image` unchanged.
-pub(super) fn find_damage(image: &mut [u8]) -> rusqlite::Result<Option<String>> {
-    let Some(header) = image.first_chunk().map(SqliteHeader) else { return Ok(None) };
-    let page_types: Vec<u8> = image.iter().step_by(header.get_page_size()).copied().collect();
-    let connection = Connection::open_in_memory()?;
-    // SAFETY: `image` outlives the connection, and without flags SQLite neither resizes nor frees it.
-    let code = unsafe {
-        ffi::sqlite3_drop_modules(connection.handle(), std::ptr::null_mut());
-        let (bytes, length) = (image.as_mut_ptr(), image.len() as i64);
-        ffi::sqlite3_deserialize(connection.handle(), c"main".as_ptr(), bytes, length, length, 0)
-    };
-    if code != ffi::SQLITE_OK {
-        return Err(rusqlite::Error::SqliteFailure(ffi::Error::new(code), None));
+/// Returns a description of the first damage in `image`. It opens no other file.
+pub(super) fn find_damage(image: ImageFile) -> rusqlite::Result<Option<String>> {
+    let (image, mut header) = (Arc::new(image), [0; SqliteHeader::SIZE]);
+    if image.size == 0 {
+        return Ok(None);
     }
+    let connection = image.clone().open_connection()?;
+    // SAFETY: the connection is open, and a null list keeps no module.
+    unsafe { ffi::sqlite3_drop_modules(connection.handle(), std::ptr::null_mut()) };
+    let read_page_type = |page_number: u32| {
+        let mut page_type = [0];
+        image.read_exact_at(&mut header, 0).ok()?;
+        let offset = u64::from(page_number - 1) * SqliteHeader(&header).get_page_size() as u64;
+        image.read_exact_at(&mut page_type, offset).ok().map(|()| page_type[0])
+    };
     let result = match check_with_schema(&connection) {
         // The schema uses a collation or a function that only its application defines, or that it
         // defines otherwise than SQLite. Then it may not even parse.
         Err(error) if !is_corruption(&error) || is_about_function(&error) => {
-            check_without_schema(&connection, &page_types)
+            check_without_schema(&connection, read_page_type)
         }
         result => result,
     };
@@ -55,9 +59,7 @@ fn is_about_function(error: &rusqlite::Error) -> bool {
 }
 
 fn check_with_schema(connection: &Connection) -> rusqlite::Result<Option<String>> {
-    // With a memory map, SQLite reads the pages in place.
-    connection
-        .execute_batch("PRAGMA ignore_check_constraints = ON; PRAGMA mmap_size = 2147418112")?;
+    connection.execute_batch("PRAGMA ignore_check_constraints = ON; PRAGMA temp_store = MEMORY")?;
     // The order of a table's keys is a part of its structure, unless it depends on a collation,
     // which the application may have redefined.
     let sql =
@@ -69,7 +71,7 @@ fn check_with_schema(connection: &Connection) -> rusqlite::Result<Option<String>
 /// spills, so it changes only SQLite's cache.
 fn check_without_schema(
     connection: &Connection,
-    page_types: &[u8],
+    mut read_page_type: impl FnMut(u32) -> Option<u8>,
 ) -> rusqlite::Result<Option<String>> {
     connection.execute_batch(
         "PRAGMA writable_schema = ON; PRAGMA cache_spill = OFF; BEGIN;
@@ -78,8 +80,7 @@ fn check_without_schema(
     let mut statement = connection.prepare("SELECT rowid, rootpage FROM sqlite_schema")?;
     let rows = statement.query_map([], |row| row.try_into())?;
     for (row_id, root_page) in rows.collect::<Result<Vec<(i64, u32)>, _>>()? {
-        let page_type = page_types.get(root_page as usize - 1);
-        let is_index = page_type.is_some_and(|it| INDEX_PAGE_TYPES.contains(it));
+        let is_index = read_page_type(root_page).is_some_and(|it| INDEX_PAGE_TYPES.contains(&it));
         let columns = if is_index { "(value PRIMARY KEY) WITHOUT ROWID" } else { "(value)" };
         connection.execute(
             "UPDATE sqlite_schema SET type = 'table', name = ?2, tbl_name = ?2, sql = ?3
@@ -127,6 +128,16 @@ mod tests {
         std::fs::read(path).unwrap()
     }
 
+    /// Also checks that the file is unchanged.
+    fn find_damage_in(image: &[u8]) -> rusqlite::Result<Option<String>> {
+        let source = tempfile::NamedTempFile::new().unwrap();
+        std::fs::write(&source, image).unwrap();
+        let damage =
+            find_damage(ImageFile { file: source.reopen().unwrap(), size: image.len() as u64 });
+        assert!(std::fs::read(&source).unwrap() == image);
+        damage
+    }
+
     fn redefine_object(name: &str, definition: &str) -> String {
         format!(
             "PRAGMA writable_schema = ON;
@@ -152,13 +163,11 @@ mod tests {
             with_index("CREATE INDEX i ON t (load_extension(x), x)"),
         ] {
             let intact = build_image(&format!("CREATE TABLE t (x, y); {FILL_TABLE}; {sql}"));
-            let mut image = intact.clone();
-            assert_eq!(find_damage(&mut image), Ok(None), "{sql}");
-            assert!(image == intact, "{sql}");
+            assert_eq!(find_damage_in(&intact), Ok(None), "{sql}");
             for page_index in 3..15 {
                 let (mut image, start) = (intact.clone(), page_index * PAGE_SIZE);
                 image.copy_within(start - PAGE_SIZE..start, start);
-                assert!(find_damage(&mut image).unwrap().is_some(), "page {page_index}: {sql}");
+                assert!(find_damage_in(&image).unwrap().is_some(), "page {page_index}: {sql}");
             }
         }
     }
@@ -172,15 +181,15 @@ mod tests {
         let mut image = build_image(&format!(
             "CREATE TABLE t (x PRIMARY KEY, y) WITHOUT ROWID; {FILL_TABLE}; {definition}"
         ));
-        assert_eq!(find_damage(&mut image), Ok(None));
+        assert_eq!(find_damage_in(&image), Ok(None));
         image.copy_within(4 * PAGE_SIZE..5 * PAGE_SIZE, 5 * PAGE_SIZE);
-        assert!(find_damage(&mut image).unwrap().is_some());
+        assert!(find_damage_in(&image).unwrap().is_some());
     }
 
     #[test]
     fn damaged_schema_text_is_found() {
         let definition = redefine_object("t", "CREATE TABLE t (x");
-        let mut image = build_image(&format!("CREATE TABLE t (x); {definition}"));
-        assert!(find_damage(&mut image).unwrap().unwrap().contains("malformed database schema"));
+        let image = build_image(&format!("CREATE TABLE t (x); {definition}"));
+        assert!(find_damage_in(&image).unwrap().unwrap().contains("malformed database schema"));
     }
 }

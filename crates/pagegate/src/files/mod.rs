@@ -2,14 +2,20 @@
 
 mod descriptor_table;
 mod file_lease;
+mod image_file;
 mod integrity;
+mod page_file;
 mod source;
 mod target;
 
+use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 
-use pagegate_protocol::{DatabaseName, PAGE_SIZE, Page};
+use pagegate_host::{DownloadTarget, Image, UploadMode};
+use pagegate_protocol::{DatabaseName, LogState};
 
+use self::page_file::PageFile;
+use self::source::SourceFile;
 use crate::Error;
 
 /// The suffixes of the files that SQLite applies to a database when it opens it.
@@ -20,9 +26,9 @@ pub(crate) async fn import_database(
     path: PathBuf,
     name: DatabaseName,
 ) -> Result<(), Error> {
-    let estimated_size = estimate_import_size(&path);
+    let mode = UploadMode::Create;
     let directory = host.get_cache_directory().to_owned();
-    host.import(name, estimated_size, move || source::read_database(&path, &directory)).await
+    host.import(name, mode, move || SourceFile::open(&path, &directory)).await
 }
 
 /// Returns whether a durable state of database `name` is exactly what an import of `path` stores.
@@ -36,17 +42,52 @@ pub async fn matches_import(
     name: DatabaseName,
 ) -> Result<bool, Error> {
     let directory = host.inner.get_cache_directory().to_owned();
-    let compare = move |pages: &mut dyn Iterator<Item = Result<Page, Error>>, file_size, _| {
-        let image = source::read_database(&path, &directory)?;
-        let mut expected_pages = image.chunks(PAGE_SIZE);
-        let mut is_equal = image.len() as u64 == file_size;
-        for page in pages {
-            let page = page?;
-            is_equal &= expected_pages.next().is_some_and(|expected| page.starts_with(expected));
-        }
-        Ok(is_equal && expected_pages.next().is_none())
+    let create_comparison = move || {
+        let source = SourceFile::open(&path, &directory)?;
+        let file =
+            std::fs::create_dir_all(&directory).and_then(|()| tempfile::tempfile_in(&directory));
+        let pages = PageFile::new(file.map_err(Error::wrap_io("create a file in", &directory))?);
+        Ok(Comparison { source, pages, directory })
     };
-    host.inner.export(name, compare).await
+    host.inner.export(name, create_comparison).await
+}
+
+/// Downloads a database to an unnamed file in `directory`, and compares it with `source`.
+struct Comparison {
+    source: SourceFile,
+    pages: PageFile,
+    directory: PathBuf,
+}
+
+impl DownloadTarget for Comparison {
+    type Storage = PageFile;
+    type Output = bool;
+
+    fn get_storage(&mut self) -> &mut PageFile {
+        &mut self.pages
+    }
+
+    fn take_error(&mut self) -> Error {
+        Error::wrap_io("write a file in", &self.directory)(self.pages.take_error())
+    }
+
+    fn finish(self, state: &LogState) -> Result<bool, Error> {
+        const BUFFER_BYTES: usize = 1 << 20;
+        if state.file_size != self.source.get_size() {
+            return Ok(false);
+        }
+        for offset in (0..state.file_size).step_by(BUFFER_BYTES) {
+            let length = BUFFER_BYTES.min((state.file_size - offset) as usize);
+            let (mut expected, mut stored) = (vec![0; length], vec![0; length]);
+            self.source.read_exact_at(&mut expected, offset)?;
+            let result = self.pages.file.read_exact_at(&mut stored, offset);
+            result.map_err(Error::wrap_io("read a file in", &self.directory))?;
+            if expected != stored {
+                return Ok(false);
+            }
+        }
+        Ok(true)
+    }
 }
 
 /// Returns the bytes of the SQLite file at `path` and of its logs.
@@ -65,10 +106,7 @@ pub(crate) async fn export_database(
     target::check_target(&path)?;
     let permit = target::WritePermit::default();
     let _guard = target::CancellationGuard(permit.clone());
-    host.export(name, move |pages, file_size, head_hash| {
-        target::write_database(&path, pages, file_size, head_hash as u32, &permit)
-    })
-    .await
+    host.export(name, move || target::TargetFile::create(path, permit)).await
 }
 
 fn append_suffix(path: &Path, suffix: &str) -> PathBuf {

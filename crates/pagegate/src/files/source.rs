@@ -2,16 +2,19 @@
 
 use std::fmt::Display;
 use std::fs;
-use std::io::{ErrorKind, Read};
-use std::os::unix::fs::{FileExt, PermissionsExt};
-use std::path::Path;
+use std::io::ErrorKind;
+use std::os::unix::fs::{FileExt, MetadataExt, PermissionsExt};
+use std::path::{Path, PathBuf};
 use std::time::{Duration, SystemTime};
 
+use pagegate_host::Image;
 use pagegate_protocol::MAX_FILE_SIZE;
 use rusqlite::{Connection, OpenFlags};
+use tempfile::TempDir;
 
 use super::descriptor_table::run_with_private_descriptors;
 use super::file_lease::has_exclusive_lock;
+use super::image_file::ImageFile;
 use super::integrity::{find_damage, is_corruption};
 use super::{RECOVERY_SUFFIXES, append_suffix};
 use crate::Error;
@@ -29,45 +32,111 @@ const SCRATCH_PREFIX: &str = "pagegate-import-";
 /// Two writes within this time may leave the same modification time.
 const TIMESTAMP_RESOLUTION: Duration = Duration::from_millis(20);
 
-/// The length and modification time of a file, or `None` if it is missing or empty.
-type Version = Option<(u64, SystemTime)>;
+/// The inode, length and modification time of a file, or `None` if it is missing or empty.
+type Version = Option<(u64, u64, SystemTime)>;
 
-/// Returns the database at `path` as a file in rollback-journal mode. A WAL or a hot journal is
-/// applied to a copy in `scratch_directory`.
-pub(super) fn read_database(path: &Path, scratch_directory: &Path) -> Result<Vec<u8>, Error> {
-    let real_path = fs::canonicalize(path).map_err(Error::wrap_io("read", path))?;
-    if !real_path.is_file() {
-        return Err(Error::from_file_reason(path, "it is not a regular file"));
-    }
-    let versions = read_versions(&real_path)?;
-    let is_recent =
-        |(_, time): &(u64, SystemTime)| time.elapsed().is_ok_and(|age| age < TIMESTAMP_RESOLUTION);
-    if versions.iter().flatten().any(is_recent) {
-        std::thread::sleep(TIMESTAMP_RESOLUTION);
-    }
-    let is_wal = is_in_wal_mode(&real_path)?;
-    let result = match versions {
-        [_, None, None] => check_no_writer(&real_path).and_then(|()| read_file(&real_path)),
-        [None, Some(_), _] => Err(Error::from_file_reason(path, "it is empty, but has a WAL")),
-        [_, None, Some(_)] if !has_journal_header(&real_path) => {
-            check_no_writer(&real_path).and_then(|()| recover_copy(&real_path, scratch_directory))
+/// A directory that is locked while it exists.
+type ScratchDirectory = (TempDir, fs::File);
+
+/// A checked database, which reads as a file in rollback-journal mode.
+pub(super) struct SourceFile {
+    /// The user's file, or its copy in `_scratch_directory`.
+    path: PathBuf,
+    versions: [Version; 3],
+    size: u64,
+    _scratch_directory: Option<ScratchDirectory>,
+}
+
+impl SourceFile {
+    /// A WAL or a hot journal of the database at `path` is applied to a copy in `scratch_directory`.
+    pub fn open(path: &Path, scratch_directory: &Path) -> Result<Self, Error> {
+        let real_path = fs::canonicalize(path).map_err(Error::wrap_io("read", path))?;
+        if !real_path.is_file() {
+            return Err(Error::from_file_reason(path, "it is not a regular file"));
         }
-        _ => recover_copy(&real_path, scratch_directory),
-    };
-    if read_versions(&real_path)? != versions {
-        return Err(Error::from_file_reason(path, "it was modified during the import"));
+        let versions = read_versions(&real_path)?;
+        let is_recent = |(_, _, time): &(u64, u64, SystemTime)| {
+            time.elapsed().is_ok_and(|age| age < TIMESTAMP_RESOLUTION)
+        };
+        if versions.iter().flatten().any(is_recent) {
+            std::thread::sleep(TIMESTAMP_RESOLUTION);
+        }
+        let is_wal = is_in_wal_mode(&real_path)?;
+        let original =
+            Self { path: real_path.clone(), versions, size: 0, _scratch_directory: None };
+        let copy = match versions {
+            [_, None, None] => check_no_writer(&real_path).map(|()| None),
+            [None, Some(_), _] => Err(Error::from_file_reason(path, "it is empty, but has a WAL")),
+            [_, None, Some(_)] if !has_journal_header(&real_path) => check_no_writer(&real_path)
+                .and_then(|()| recover_copy(&real_path, scratch_directory).map(Some)),
+            _ => recover_copy(&real_path, scratch_directory).map(Some),
+        };
+        original.check_unchanged()?;
+        let mut source = copy?.unwrap_or(original);
+        source.size = source.access_file(|file| check_contents(path, file, is_wal))?;
+        Ok(source)
     }
-    let mut image = result?;
-    normalize_image(&mut image).map_err(|reason| Error::from_file_reason(path, reason))?;
-    // The change of mode has broken the checksum of such a file's first page.
-    if is_wal && image.get(FORMAT_VERSION_RANGE.end) == Some(&CHECKSUM_BYTES) {
+
+    /// Takes the file at `path` as it is, since it was downloaded and verified.
+    pub fn from_verified_file(path: PathBuf) -> Result<Self, Error> {
+        let versions = read_versions(&path)?;
+        let size = versions[0].map_or(0, |(_, length, _)| length);
+        Ok(Self { path, versions, size, _scratch_directory: None })
+    }
+
+    fn check_unchanged(&self) -> Result<(), Error> {
+        if read_versions(&self.path)? != self.versions {
+            return Err(Error::from_file_reason(&self.path, "it was modified during the import"));
+        }
+        Ok(())
+    }
+
+    /// Passes the open file to `access`, which must use no other descriptor. A change to the file
+    /// takes precedence over the result.
+    fn access_file<T: Send>(
+        &self,
+        access: impl FnOnce(fs::File) -> Result<T, Error> + Send,
+    ) -> Result<T, Error> {
+        let describe = || Error::wrap_io("read", &self.path);
+        let action = || access(fs::File::open(&self.path).map_err(describe())?);
+        // SAFETY: it closes the only descriptor that it uses.
+        let result = unsafe { run_with_private_descriptors(action) };
+        self.check_unchanged()?;
+        result.map_err(describe())?
+    }
+}
+
+impl Image for SourceFile {
+    fn get_size(&self) -> u64 {
+        self.size
+    }
+
+    fn read_exact_at(&self, buffer: &mut [u8], offset: u64) -> Result<(), Error> {
+        self.access_file(|file| {
+            let image = ImageFile { file, size: self.size };
+            image.read_exact_at(buffer, offset).map_err(Error::wrap_io("read", &self.path))
+        })
+    }
+}
+
+/// Returns the size of the database in `file`, which the user knows as `path`.
+fn check_contents(path: &Path, file: fs::File, is_wal: bool) -> Result<u64, Error> {
+    let length = file.metadata().map_err(Error::wrap_io("read", path))?.len();
+    if length > MAX_FILE_SIZE {
+        return Err(Error::FileTooLarge);
+    }
+    let header = &mut [0; SqliteHeader::SIZE][..SqliteHeader::SIZE.min(length as usize)];
+    file.read_exact_at(header, 0).map_err(Error::wrap_io("read", path))?;
+    let size = check_header(header, length).map_err(|it| Error::from_file_reason(path, it))?;
+    // The change of mode breaks the checksum of such a file's first page.
+    if is_wal && header.get(FORMAT_VERSION_RANGE.end) == Some(&CHECKSUM_BYTES) {
         let reason = "it is in WAL mode, and its pages have the 8 reserved bytes of `cksumvfs`; run \
                       `PRAGMA journal_mode = DELETE` on it with that VFS";
         return Err(Error::from_file_reason(path, reason));
     }
-    match find_damage(&mut image).map_err(|error| Error::from_file_reason(path, error))? {
+    match find_damage(ImageFile { file, size }).map_err(|it| Error::from_file_reason(path, it))? {
         Some(damage) => Err(describe_damage(path, damage)),
-        None => Ok(image),
+        None => Ok(size),
     }
 }
 
@@ -79,8 +148,10 @@ fn describe_damage(path: &Path, damage: impl Display) -> Error {
 fn read_versions(path: &Path) -> Result<[Version; 3], Error> {
     let read_version = |suffix| {
         let path = append_suffix(path, suffix);
-        match fs::metadata(&path).and_then(|status| Ok((status.len(), status.modified()?))) {
-            Ok(version) => Ok(Some(version).filter(|(length, _)| *length > 0)),
+        match fs::metadata(&path)
+            .and_then(|status| Ok((status.ino(), status.len(), status.modified()?)))
+        {
+            Ok(version) => Ok(Some(version).filter(|(_, length, _)| *length > 0)),
             Err(error)
                 if matches!(error.kind(), ErrorKind::NotFound | ErrorKind::InvalidFilename) =>
             {
@@ -130,20 +201,7 @@ fn has_journal_header(path: &Path) -> bool {
     journal.and_then(|file| file.read_exact_at(&mut first_byte, 0)).is_ok() && first_byte != [0]
 }
 
-fn read_file(path: &Path) -> Result<Vec<u8>, Error> {
-    let describe = Error::wrap_io("read", path);
-    let length = path.metadata().map_err(&describe)?.len();
-    if length > MAX_FILE_SIZE {
-        return Err(Error::FileTooLarge);
-    }
-    let mut image = Vec::with_capacity(length as usize);
-    let read_image = || fs::File::open(path)?.take(length).read_to_end(&mut image);
-    // SAFETY: it closes the only descriptor that it uses.
-    unsafe { run_with_private_descriptors(read_image) }.flatten().map_err(&describe)?;
-    Ok(image)
-}
-
-fn recover_copy(path: &Path, scratch_directory: &Path) -> Result<Vec<u8>, Error> {
+fn recover_copy(path: &Path, scratch_directory: &Path) -> Result<SourceFile, Error> {
     // A temporary directory is world-readable by default, whatever the mode of the source.
     let create_directory = || {
         fs::create_dir_all(scratch_directory)?;
@@ -154,7 +212,7 @@ fn recover_copy(path: &Path, scratch_directory: &Path) -> Result<Vec<u8>, Error>
         let lock = fs::File::open(directory.path())?;
         lock.lock().map(|()| (lock, directory))
     };
-    let (_lock, directory) =
+    let (lock, directory) =
         create_directory().map_err(Error::wrap_io("create a directory in", scratch_directory))?;
     let copy_path = directory.path().join("import.db");
     for suffix in RECOVERY_SUFFIXES.into_iter().chain([""]) {
@@ -175,7 +233,10 @@ fn recover_copy(path: &Path, scratch_directory: &Path) -> Result<Vec<u8>, Error>
             .execute_batch(RECOVERY_SQL)
     };
     match recover_in_place() {
-        Ok(()) => read_file(&copy_path),
+        Ok(()) => {
+            let _scratch_directory = Some((directory, lock));
+            Ok(SourceFile { _scratch_directory, ..SourceFile::from_verified_file(copy_path)? })
+        }
         Err(error) if is_corruption(&error) => Err(describe_damage(path, error)),
         Err(error) => Err(Error::from_file_reason(path, error)),
     }
@@ -202,11 +263,11 @@ fn remove_abandoned_copies(scratch_directory: &Path) -> std::io::Result<()> {
     Ok(())
 }
 
-/// Checks the header and the length of `image`, and switches it to rollback-journal mode.
-fn normalize_image(image: &mut Vec<u8>) -> Result<(), String> {
-    let length = image.len();
+/// Returns the size of the database in a file of `length` bytes that begins with `image`.
+fn check_header(image: &[u8], length: u64) -> Result<u64, String> {
+    let length = length as usize;
     if length == 0 {
-        return Ok(());
+        return Ok(0);
     }
     if !image.starts_with(&MAGIC[..MAGIC.len().min(length)]) {
         return Err("it is not an SQLite database".into());
@@ -229,7 +290,5 @@ fn normalize_image(image: &mut Vec<u8>) -> Result<(), String> {
     if length < expected_length {
         return Err(format!("it is truncated: it has {length} of {expected_length} bytes"));
     }
-    image.truncate(expected_length);
-    image[FORMAT_VERSION_RANGE].fill(1);
-    Ok(())
+    Ok(expected_length as u64)
 }

@@ -5,23 +5,23 @@
 //! one. An overwrite would tear the copy of a program such as `tar`. The two look alike to the kernel.
 
 use std::fs::{self, File};
-use std::io::{self, BufWriter, ErrorKind, Write};
+use std::io::{self, ErrorKind};
 use std::os::unix::fs::{FileExt, MetadataExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use pagegate_fs::{Access, Replacement, SyncedReplacement};
-use pagegate_protocol::Page;
+use pagegate_host::DownloadTarget;
+use pagegate_protocol::LogState;
 use parking_lot::Mutex;
 
 use super::descriptor_table::run_with_private_descriptors;
 use super::file_lease::{release_lease, request_lease};
+use super::page_file::PageFile;
 use super::{RECOVERY_SUFFIXES, append_suffix};
 use crate::Error;
 use pagegate_vfs::SqliteHeader;
-
-const WRITE_BUFFER_BYTES: usize = 1 << 20;
 
 /// How long an export waits for other programs to close its target.
 const BUSY_TIMEOUT: Duration = Duration::from_secs(5);
@@ -70,46 +70,71 @@ impl WritePermit {
     }
 }
 
-/// Replaces the file at `path` with the first `file_size` bytes of `pages`, unless one is an error.
-///
-/// The stored change counter is constant. SQLite validates its cache by that field, so the file gets
-/// `change_counter`, which identifies the contents. A page with reserved space may have a checksum
-/// and stays as it is; its stored counter is SQLite's own.
-pub(super) fn write_database(
-    path: &Path,
-    pages: impl Iterator<Item = Result<Page, Error>>,
-    file_size: u64,
-    change_counter: u32,
-    permit: &WritePermit,
-) -> Result<(), Error> {
-    let describe = Error::wrap_io("write", path);
-    let replacement = permit.run_change(path, |temporary_path| {
-        let replacement = Replacement::create(path, Access::Private).map_err(&describe)?;
-        *temporary_path = Some(replacement.get_path().to_owned());
-        Ok(replacement)
-    })?;
-    let mut writer = BufWriter::with_capacity(WRITE_BUFFER_BYTES, replacement.get_file());
-    let mut counters = None;
-    for (index, page) in pages.enumerate() {
-        let page = page?;
-        if index == 0 {
-            let header = page.first_chunk().map(SqliteHeader);
+/// The file of an export, which replaces the one at `path` once it is complete.
+pub(super) struct TargetFile {
+    pages: PageFile,
+    replacement: Replacement,
+    path: PathBuf,
+    permit: WritePermit,
+}
+
+impl TargetFile {
+    pub fn create(path: PathBuf, permit: WritePermit) -> Result<Self, Error> {
+        let describe = Error::wrap_io("write", &path);
+        let replacement = permit.run_change(&path, |temporary_path| {
+            let replacement = Replacement::create(&path, Access::Private).map_err(&describe)?;
+            *temporary_path = Some(replacement.get_path().to_owned());
+            Ok(replacement)
+        })?;
+        let pages = PageFile::new(replacement.get_file().try_clone().map_err(&describe)?);
+        drop(describe);
+        Ok(Self { pages, replacement, path, permit })
+    }
+
+    /// Replaces the target with the first `file_size` bytes.
+    ///
+    /// The stored change counter is constant. SQLite validates its cache by that field, so the file gets
+    /// `change_counter`, which identifies the contents. A page with reserved space may have a checksum
+    /// and stays as it is; its stored counter is SQLite's own.
+    pub fn commit(self, file_size: u64, change_counter: u32) -> Result<(), Error> {
+        let Self { pages, replacement, path, permit } = self;
+        drop(pages);
+        let (file, describe) = (replacement.get_file(), Error::wrap_io("write", &path));
+        file.set_len(file_size).map_err(&describe)?;
+        if file_size > 0 {
+            let mut header = [0; SqliteHeader::SIZE];
+            file.read_exact_at(&mut header, 0).map_err(&describe)?;
+            let header = SqliteHeader(&header);
             // Equal counters declare the header's page count valid, so unequal ones stay unequal.
-            counters = header.filter(|header| !header.has_reserved_space()).map(|header| {
-                [change_counter, change_counter ^ u32::from(!header.has_valid_size())]
-            });
+            let counters = [change_counter, change_counter ^ u32::from(!header.has_valid_size())];
+            for (offset, counter) in COUNTER_OFFSETS.into_iter().zip(counters) {
+                if !header.has_reserved_space() {
+                    file.write_all_at(&counter.to_be_bytes(), offset).map_err(&describe)?;
+                }
+            }
         }
-        writer.write_all(&page).map_err(&describe)?;
+        let replacement = replacement.sync().map_err(&describe)?;
+        // SAFETY: `replacement` has no descriptor, and `replace_target` closes each one that it opens.
+        unsafe { run_with_private_descriptors(|| replace_target(replacement, &path, &permit)) }
+            .map_err(&describe)?
     }
-    let file = writer.into_inner().map_err(|error| describe(error.into_error()))?;
-    for (offset, counter) in COUNTER_OFFSETS.into_iter().zip(counters.into_iter().flatten()) {
-        file.write_all_at(&counter.to_be_bytes(), offset).map_err(&describe)?;
+}
+
+impl DownloadTarget for TargetFile {
+    type Storage = PageFile;
+    type Output = ();
+
+    fn get_storage(&mut self) -> &mut PageFile {
+        &mut self.pages
     }
-    file.set_len(file_size).map_err(&describe)?;
-    let replacement = replacement.sync().map_err(&describe)?;
-    // SAFETY: `replacement` has no descriptor, and `replace_target` closes each one that it opens.
-    unsafe { run_with_private_descriptors(|| replace_target(replacement, path, permit)) }
-        .map_err(&describe)?
+
+    fn take_error(&mut self) -> Error {
+        Error::wrap_io("write", &self.path)(self.pages.take_error())
+    }
+
+    fn finish(self, state: &LogState) -> Result<(), Error> {
+        self.commit(state.file_size, state.head.position.hash as u32)
+    }
 }
 
 /// Commits `replacement` once `path` is open nowhere.
@@ -202,8 +227,9 @@ mod tests {
         for reserved_bytes in [0, 8, 80] {
             let mut page = [0; PAGE_SIZE];
             page[20] = reserved_bytes;
-            let pages = std::iter::once(Ok(page));
-            write_database(&path, pages, PAGE_SIZE as u64, 6, &WritePermit::default()).unwrap();
+            let target = TargetFile::create(path.clone(), WritePermit::default()).unwrap();
+            target.pages.file.write_all_at(&page, 0).unwrap();
+            target.commit(PAGE_SIZE as u64, 6).unwrap();
             assert_eq!(fs::read(&path).unwrap() == page, reserved_bytes > 0, "{reserved_bytes}");
         }
     }
@@ -215,12 +241,11 @@ mod tests {
         fs::write(&path, "previous").unwrap();
         let permit = WritePermit::default();
         let guard = CancellationGuard(permit.clone());
-        let pages = std::iter::once_with(|| {
-            drop(guard);
-            assert_eq!(fs::read_dir(directory.path()).unwrap().count(), 1);
-            Ok([1; PAGE_SIZE])
-        });
-        write_database(&path, pages, PAGE_SIZE as u64, 1, &permit).unwrap_err();
+        let target = TargetFile::create(path.clone(), permit).unwrap();
+        drop(guard);
+        assert_eq!(fs::read_dir(directory.path()).unwrap().count(), 1);
+        target.pages.file.write_all_at(&[1; PAGE_SIZE], 0).unwrap();
+        target.commit(PAGE_SIZE as u64, 1).unwrap_err();
         assert_eq!(fs::read(&path).unwrap(), b"previous");
         assert_eq!(fs::read_dir(directory.path()).unwrap().count(), 1);
     }

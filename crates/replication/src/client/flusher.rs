@@ -39,9 +39,6 @@ const BURST_BYTES: usize = 128 << 10;
 /// What a database sends in one turn, while others wait for the same credit.
 const TURN_BYTES: usize = 32 << 10;
 
-/// How long a close record may stay unacknowledged after the last commit has become durable.
-const CLOSE_TIMEOUT: Duration = Duration::from_secs(1);
-
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 enum Phase {
     Running,
@@ -175,10 +172,20 @@ impl Flusher {
         self.committed_sequence += 1;
         self.file_size = file_size;
         if patches.len() > window.options.chunk_bytes.saturating_mul(MAX_COPIED_CHUNK_COUNT) {
-            self.unsealed.add_large_commit(patches.into_owned().into(), file_size);
+            count_branch("flusher: large commit added");
+            self.unsealed.add_closed_batch(patches.into_owned().into(), file_size, 1);
         } else {
             self.released_bytes += self.unsealed.add_commit(patches, file_size);
         }
+    }
+
+    /// Adds the leading patches of the next commit.
+    pub fn add_chunk(&mut self, patches: Vec<u8>, now: Duration) {
+        assert!(self.phase == Phase::Running, "a chunk follows the close of its generation");
+        if !self.has_pending() {
+            self.record_progress(now);
+        }
+        self.unsealed.add_closed_batch(patches.into(), self.file_size, 0);
     }
 
     /// Makes [`Self::send_records`] end the log with a close record.
@@ -197,10 +204,9 @@ impl Flusher {
         (self.flushed_sequence == self.committed_sequence).then_some(position)
     }
 
-    /// As [`Self::find_close_position`], once that record is durable or has timed out.
-    pub fn find_completed_close(&self, now: Duration) -> Option<Position> {
-        self.find_close_position()
-            .filter(|_| self.pending.is_empty() || self.has_timed_out(CLOSE_TIMEOUT, now))
+    /// As [`Self::find_close_position`], once that record is durable.
+    pub fn find_completed_close(&self) -> Option<Position> {
+        self.find_close_position().filter(|_| self.pending.is_empty())
     }
 
     /// Loads the pending records' ends, and the buffer of the next commit, into the CPU's cache.
@@ -314,7 +320,7 @@ impl Flusher {
         let (kind, Batch { patches, file_size, commit_count, charge }) =
             self.unsealed.take_record(chunk_bytes);
         let sequence = sequence + commit_count as u64;
-        debug_assert_eq!(sequence == self.committed_sequence, self.unsealed.is_empty());
+        debug_assert!(sequence == self.committed_sequence || !self.unsealed.is_empty());
         (Record::seal(generation, previous, kind, sequence, file_size, patches), charge)
     }
 

@@ -13,6 +13,9 @@ use crate::page_copy::CopyVersion;
 /// The interval at which the caller invokes `Client::tick` while `Client::is_idle` is false.
 pub const TICK_INTERVAL: Duration = Duration::from_millis(50);
 
+/// How long the replicas delay other opens after a sign of life of a session in [`OpenMode::Replace`].
+pub const REPLACEMENT_LEASE: Duration = Duration::from_secs(5);
+
 /// The number of sessions whose state is loaded into the CPU's cache together.
 pub const PREFETCH_COUNT: usize = 32;
 
@@ -93,6 +96,10 @@ pub enum OpenMode {
     /// fence an owner even when it fails, so the caller queries first, and it never retries above a
     /// rival's promise.
     Import,
+    /// Succeeds whether or not the database exists, and leaves it so. The session's first commit has
+    /// every page of a new file, and starts a timeline. Until then the replicas delay other opens,
+    /// for as long as the session confirms its ownership in every [`REPLACEMENT_LEASE`].
+    Replace,
     /// Deletes the database; fails if it does not exist, or if `OpenRequest::epoch` is below its
     /// epoch. It also cancels an interrupted import, whose chunks hold disk space. The caller
     /// closes the session afterwards.
@@ -153,6 +160,15 @@ pub enum StopReason {
          either complete or absent"
     )]
     ImportTimeout(String),
+    /// The database of a read-only handle.
+    #[error("the database was deleted or replaced")]
+    Replaced,
+    /// The copy of a read-only handle.
+    #[error(
+        "its local copy is damaged, or fits neither local_file_limit_mib nor the free space of \
+         cache_directory"
+    )]
+    CopyLost,
     #[error("the flusher terminated unexpectedly")]
     FlusherFailed,
     #[error("a required call was not applied")]
@@ -203,7 +219,7 @@ pub enum Event {
     },
     Stopped(StopReason),
     /// Answers `Client::close_cleanly`: every commit is durable. The position is that of the close
-    /// record, which the next open adopts unless the store failed just then.
+    /// record, which is durable too, unless a later generation has fenced this one.
     Closed(Position),
 }
 

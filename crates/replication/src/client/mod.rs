@@ -206,6 +206,16 @@ impl Client {
         }
     }
 
+    /// Buffers the leading patches of an open session's next commit, so that a commit of any size
+    /// needs bounded memory. They have the charge of a commit, and no effect unless that follows.
+    pub fn add_chunk(&mut self, id: SessionId, patches: Vec<u8>, now: Duration) {
+        let Some(session) = self.sessions.get_mut(&id) else { return };
+        session.get_flusher_mut().expect("a chunk follows Event::Opened").add_chunk(patches, now);
+        if !std::mem::replace(&mut session.is_dirty, true) {
+            self.dirty.push(id);
+        }
+    }
+
     /// Seals and sends the buffered commits, as one batch for each database. Of a large batch it
     /// sends a part; see [`Self::needs_flush`].
     pub fn flush(&mut self, now: Duration, output: &mut impl ClientOutput) {
@@ -263,7 +273,8 @@ impl Client {
 
     /// Ends an open session's log with a record that tells later generations that none of its
     /// tickets is lost, so that it uses no entry of the history. No commit may follow. The session
-    /// ends with `Event::Closed`, or with `Event::Stopped` if a commit does not become durable.
+    /// ends with `Event::Closed`, or with `Event::Stopped` if a commit or that record does not
+    /// become durable.
     pub fn close_cleanly(&mut self, id: SessionId, now: Duration, output: &mut impl ClientOutput) {
         self.update(id, output, |session, window, output| {
             session.get_flusher_mut().expect("a close follows Event::Opened").start_close(now);

@@ -275,6 +275,7 @@ impl Opener {
             }
             (OpenMode::ExistingOrCreate, _)
             | (OpenMode::Existing | OpenMode::Recover { .. }, true) => (true, None),
+            (OpenMode::Replace, exists) => (exists, None),
             (OpenMode::Import, true) => (true, Some(OpenError::AlreadyExists)),
             (OpenMode::Import, false) | (OpenMode::Delete, true) => (false, None),
             (OpenMode::Delete, false) if self.first_delete.is_some() || ends_with_chunk => {
@@ -292,9 +293,10 @@ impl Opener {
         let head = state.head.position;
         let is_owner = !matches!(self.request.mode, OpenMode::Delete | OpenMode::Recover { .. });
         let issues_tickets = is_owner && error.is_none();
-        let format = StartFormat::Version2 {
-            issues_tickets: issues_tickets && !has_bug(Bug::AssumeCleanClose),
-            loss_marker,
+        let is_replacement = self.request.mode == OpenMode::Replace;
+        let format = match issues_tickets && !has_bug(Bug::AssumeCleanClose) {
+            _ if is_replacement => StartFormat::Replacement { loss_marker },
+            issues_tickets => StartFormat::Version2 { issues_tickets, loss_marker },
         };
         let record = Record::seal(
             self.generation,
@@ -307,7 +309,8 @@ impl Opener {
         state.apply(&record);
         let is_cache_valid = (self.request.cached_head_hash)
             .is_some_and(|hash| hash == head.hash || has_bug(Bug::KeepClosedPagesAtAnyHead));
-        let needs_read = issues_tickets && state.file_size > 0 && !is_cache_valid;
+        let needs_read =
+            issues_tickets && !is_replacement && state.file_size > 0 && !is_cache_valid;
         let copy = self.request.copy.filter(|copy| copy.has_timeline_of(&state));
         let read =
             needs_read.then(|| OpenRead::new(self.route.get_nodes()[slot], head, &state, copy));

@@ -144,7 +144,7 @@ impl Session {
             let flushed = flusher.get_flushed_sequence();
             output.emit(self.id, Event::Progress { flushed, released_bytes });
         }
-        if let Some(position) = flusher.find_completed_close(now) {
+        if let Some(position) = flusher.find_completed_close() {
             flusher.declare_durable(window, now, output);
             return Flow::Break(Event::Closed(position));
         }
@@ -178,9 +178,10 @@ impl Session {
         Flow::Continue(())
     }
 
-    /// Ends an open generation. A close whose commits are all durable has succeeded regardless.
+    /// Ends an open generation. A close whose commits are all durable yields to a later owner.
     fn stop(&self, reason: StopReason) -> Flow {
         let position = self.get_flusher().and_then(Flusher::find_close_position);
+        let position = position.filter(|_| matches!(reason, StopReason::Fenced(_)));
         Flow::Break(position.map_or(Event::Stopped(reason), Event::Closed))
     }
 

@@ -19,7 +19,7 @@ const MERGE_COMMIT_COUNT: usize = 32;
 /// The largest buffer that is copied from and kept for the next batch.
 const REUSED_BUFFER_BYTES: usize = 4 << 10;
 
-/// Whole commits, or a chunk of them, which has no commits and no charge.
+/// Whole commits, or a chunk of them, which has no commits.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub(super) struct Batch {
     pub patches: Bytes,
@@ -54,15 +54,14 @@ impl UnsealedCommits {
         AddressRange::from_value(&self.patches[self.patches.len()..]).extend(0, 64).prefetch();
     }
 
-    /// Adds a commit as a batch of its own.
-    pub fn add_large_commit(&mut self, patches: Bytes, file_size: u64) {
-        count_branch("flusher: large commit added");
+    /// Adds a batch that is never merged: one commit, or with a `commit_count` of 0, chunks of the next.
+    pub fn add_closed_batch(&mut self, patches: Bytes, file_size: u64, commit_count: usize) {
         if self.commit_count > 0 {
             let earlier = self.take_batch();
             self.closed.push_back(earlier);
         }
         let charge = compute_commit_charge(patches.len());
-        self.closed.push_back(Batch { patches, file_size, commit_count: 1, charge });
+        self.closed.push_back(Batch { patches, file_size, commit_count, charge });
     }
 
     /// Adds a commit. Returns the backlog bytes that a merge released.
@@ -93,8 +92,9 @@ impl UnsealedCommits {
     /// Removes the contents of the next record: the oldest batch, or about `chunk_bytes` of it.
     pub fn take_record(&mut self, chunk_bytes: usize) -> (RecordKind, Batch) {
         let mut batch = self.closed.pop_front().unwrap_or_else(|| self.take_batch());
+        let kind = if batch.commit_count == 0 { RecordKind::Chunk } else { RecordKind::Batch };
         if batch.patches.len() <= chunk_bytes {
-            return (RecordKind::Batch, batch);
+            return (kind, batch);
         }
         let length = patch::iter_patches(&batch.patches)
             .scan(0, |end, patch| {
@@ -102,7 +102,7 @@ impl UnsealedCommits {
                 Some(*end)
             })
             .find(|end| (chunk_bytes..batch.patches.len()).contains(end));
-        let Some(length) = length else { return (RecordKind::Batch, batch) };
+        let Some(length) = length else { return (kind, batch) };
         count_branch("flusher: chunk sealed");
         // The chunks share one allocation, so the last record carries the whole charge.
         let patches = batch.patches.split_to(length);

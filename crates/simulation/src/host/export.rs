@@ -4,27 +4,32 @@
 use std::time::Duration;
 
 use pagegate_protocol::{
-    Head, NodeId, Position, PullRequest, Reply, Request, ShardConfig, Transfer, TransferAssembler,
-    codec,
+    LogState, NodeId, Position, PullRequest, Reply, Request, ShardConfig, TransferAssembler, codec,
+    patch,
 };
 use pagegate_replication::Votes;
 use pagegate_replication::client::OpenMode;
-use pagegate_replication::export::{DatabaseCopy, HeadSearch, ReplicaState, SearchStep};
+use pagegate_replication::database_copy::{DatabaseCopy, TransferError};
+use pagegate_replication::export::{HeadSearch, ReplicaState, SearchStep};
 use pagegate_replication::instrumentation::count_branch;
+use pagegate_replication::page_copy::PageStorage;
 
+use super::prefetch::SimulatedPages;
 use crate::{Endpoint, Simulation};
 
 const RETRY_INTERVAL: Duration = Duration::from_secs(1);
 
 enum Phase {
     Querying(ShardConfig, Box<Votes<ReplicaState>>),
-    Pulling { head: Head, assembler: TransferAssembler },
+    Pulling(Box<TransferAssembler>),
 }
 
 pub(super) struct Export {
     database: usize,
-    /// The only replica to read, without a quorum, and its head.
-    source: Option<(usize, Head)>,
+    /// The only replica to read, without a quorum, and its state.
+    source: Option<(usize, LogState)>,
+    copy: DatabaseCopy,
+    pages: SimulatedPages,
     durable_at_start: Position,
     search: HeadSearch,
     phase: Phase,
@@ -37,10 +42,11 @@ impl Simulation {
         let durable_at_start = self.oracles[database].get_durable_head();
         let (phase, deadline) = (self.build_query_phase(host, database).1, self.now);
         let source = source.map(|node| {
-            (node, self.get_log(node, database).expect("the replica is up to date").get_head())
+            (node, self.get_log(node, database).expect("the replica is up to date").compute_state())
         });
-        let search = HeadSearch::default();
-        let export = Export { database, source, durable_at_start, search, phase, deadline };
+        let ((search, copy), pages) = (Default::default(), SimulatedPages::new_unlimited());
+        let export =
+            Export { database, source, copy, pages, durable_at_start, search, phase, deadline };
         self.start_attempt(host, export);
     }
 
@@ -52,8 +58,8 @@ impl Simulation {
 
     fn start_attempt(&mut self, host: usize, mut export: Export) {
         export.deadline = self.now + RETRY_INTERVAL;
-        if let Some((node, head)) = export.source {
-            return self.start_pull(host, export, node, head);
+        if let Some((node, state)) = export.source.clone() {
+            return self.start_pull(host, export, node, &state);
         }
         let token = self.hosts[host].allocate_token();
         let (config, phase) = self.build_query_phase(host, export.database);
@@ -66,12 +72,13 @@ impl Simulation {
         self.hosts[host].exports.insert(token, export);
     }
 
-    fn start_pull(&mut self, host: usize, mut export: Export, node: usize, head: Head) {
+    fn start_pull(&mut self, host: usize, mut export: Export, node: usize, state: &LogState) {
         let (token, database) =
             (self.hosts[host].allocate_token(), self.names[export.database].to_id());
         let request = Request::Pull { database, token, request: PullRequest::default() };
         self.send_requests(Endpoint::Host(host), NodeId(node as u32), codec::encode(&request));
-        export.phase = Phase::Pulling { head, assembler: TransferAssembler::default() };
+        export.copy.start_transfer(state);
+        export.phase = Phase::Pulling(Box::default());
         self.hosts[host].exports.insert(token, export);
     }
 
@@ -95,12 +102,11 @@ impl Simulation {
                 votes.insert(slot.expect("only members were asked"), state, incarnations);
                 let query_time = export.deadline - RETRY_INTERVAL;
                 match export.search.advance(votes, query_time, self.now) {
-                    Some(SearchStep::Copy { state, .. }) if state.head == Head::default() => {
-                        let copy = DatabaseCopy::from_transfer(Transfer::default(), state.head);
-                        return self.check_copy(&export, &copy.expect("an empty log is valid"));
+                    Some(SearchStep::Copy { state, .. }) if state.head.position.index == 0 => {
+                        return self.check_copy(&export, &state);
                     }
                     Some(SearchStep::Copy { slot, state }) => {
-                        return self.start_pull(host, export, members[slot], state.head);
+                        return self.start_pull(host, export, members[slot], &state);
                     }
                     Some(SearchStep::Recover { abandoned }) => {
                         self.start_open(host, export.database, OpenMode::Recover { abandoned });
@@ -110,12 +116,19 @@ impl Simulation {
                     None => {}
                 }
             }
-            (Reply::Transfer { part, .. }, Phase::Pulling { head, assembler }) => {
-                if let Some(transfer) = assembler.add_part(part) {
-                    assert!(transfer.is_valid(), "wrong export: the transfer is malformed");
-                    if let Some(copy) = DatabaseCopy::from_transfer(transfer, *head) {
-                        return self.check_copy(&export, &copy);
+            (Reply::Transfer { part, .. }, Phase::Pulling(assembler)) => {
+                let received = assembler
+                    .add_part(part)
+                    .map_or_else(|| (assembler.take_received(), false), |rest| (rest, true));
+                match export.copy.apply_transfer(received, &mut export.pages) {
+                    Ok(Some(state)) => return self.check_copy(&export, &state),
+                    Ok(None) => {}
+                    // The next attempt starts at the deadline.
+                    Err(TransferError::LacksHead | TransferError::CancelledChunks) => {
+                        let token = self.hosts[host].allocate_token();
+                        return drop(self.hosts[host].exports.insert(token, export));
                     }
+                    Err(error) => panic!("wrong export: {error}"),
                 }
             }
             _ => unreachable!("each phase has its own token"),
@@ -123,16 +136,15 @@ impl Simulation {
         self.hosts[host].exports.insert(token, export);
     }
 
-    fn check_copy(&mut self, export: &Export, copy: &DatabaseCopy) {
+    fn check_copy(&mut self, export: &Export, state: &LogState) {
         count_branch("host: export verified");
-        let (oracle, head) = (&mut self.oracles[export.database], copy.state.head);
-        oracle.check_state(&copy.state, export.durable_at_start);
+        let (oracle, head) = (&mut self.oracles[export.database], state.head);
+        oracle.check_state(state, export.durable_at_start);
         oracle.mark_durable(head.position);
-        for (expected, page) in
-            oracle.get_contents(head.position).pages.iter().zip(copy.iter_pages())
-        {
+        let mut page = patch::ZERO_PAGE;
+        for (expected, page_index) in oracle.get_contents(head.position).pages.iter().zip(0..) {
             assert!(
-                page == Ok(**expected),
+                export.pages.read_page(page_index, &mut page) && page == **expected,
                 "wrong export: a page of database {} differs at {head:?}",
                 export.database
             );

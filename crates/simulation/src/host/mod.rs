@@ -223,9 +223,21 @@ impl Simulation {
         }
         let session = self.sessions.get_mut(&id).expect("indexed above");
         assert!(session.state == SessionState::Open, "a scenario committed in {session:?}");
-        let (contents, patches) = write.apply(session.get_contents(), &mut self.random);
+        let (contents, mut patches) = write.apply(session.get_contents(), &mut self.random);
+        let mut charge = 0;
+        // The first commit of a replacement has every page, and is passed as a stream of chunks.
+        if session.mode == OpenMode::Replace && session.commits.len() == 1 {
+            patches.clear();
+            for (page, page_index) in contents.pages.iter().zip(0..) {
+                if page_index % 3 == 1 {
+                    charge += compute_commit_charge(patches.len());
+                    self.hosts[host].client.add_chunk(id, std::mem::take(&mut patches), self.now);
+                }
+                pagegate_protocol::patch::encode_difference(page_index, None, page, &mut patches);
+            }
+        }
         self.hosts[host].client.commit(id, &patches, contents.file_size, self.now);
-        let charge = compute_commit_charge(patches.len());
+        charge += compute_commit_charge(patches.len());
         session.backlog_bytes += charge;
         self.hosts[host].backlog_bytes += charge;
         self.oracles[session.database].add_ticket(session.generation, contents.commit_sequence);

@@ -13,7 +13,7 @@ use crate::{Endpoint, Simulation};
 
 const FAULTY_BYTE: u8 = 0xa5;
 
-struct SimulatedPages {
+pub(super) struct SimulatedPages {
     pages: BTreeMap<u32, Box<Page>>,
     capacity: usize,
     /// Whatever is written to this page, the storage keeps `FAULTY_BYTE`s, and their checksum.
@@ -55,6 +55,10 @@ impl PageStorage for SimulatedPages {
 }
 
 impl SimulatedPages {
+    pub fn new_unlimited() -> Self {
+        Self { pages: BTreeMap::new(), capacity: usize::MAX, faulty_page_index: None }
+    }
+
     fn check_pages(&self, expected: &Contents, exempt_index: Option<u32>) {
         for (page_index, page) in &self.pages {
             let expected_page = expected.pages.get(*page_index as usize);

@@ -28,7 +28,7 @@ fn a_lost_ticket_keeps_its_outcome_across_clean_closes_whose_hosts_exit_at_once(
 }
 
 #[test]
-fn a_close_without_a_store_succeeds_only_if_its_commits_are_durable() {
+fn a_close_without_a_store_fails_at_the_durability_timeout() {
     for has_pending_commit in [false, true] {
         let (mut simulation, session) = start_cluster();
         set_host_links(&mut simulation, 0, &[A, B, C], LinkMode::Hold);
@@ -36,14 +36,24 @@ fn a_close_without_a_store_succeeds_only_if_its_commits_are_durable() {
             simulation.commit_write(session, Write::Small);
         }
         simulation.start_clean_close(session);
-        simulation.run_for(Duration::from_millis(if has_pending_commit { 31_000 } else { 1100 }));
-        let expected = match has_pending_commit {
-            true => SessionState::Stopped(StopReason::DurabilityTimeout),
-            false => SessionState::Closed,
-        };
+        simulation.run_for(Duration::from_secs(31));
+        let expected = SessionState::Stopped(StopReason::DurabilityTimeout);
         assert_eq!(simulation.get_session(session).state, expected);
         simulation.check_recovery();
     }
+}
+
+#[test]
+fn a_close_with_durable_commits_succeeds_although_a_later_owner_has_fenced_it() {
+    let (mut simulation, session) = start_cluster();
+    set_host_links(&mut simulation, 0, &[A, B, C], LinkMode::Drop);
+    simulation.start_clean_close(session);
+    simulation.open_database(1, 0);
+    set_host_links(&mut simulation, 0, &[A, B, C], LinkMode::Deliver);
+    simulation.wait_until("the close is complete", |simulation| {
+        simulation.get_session(session).state == SessionState::Closed
+    });
+    simulation.check_recovery();
 }
 
 #[test]
@@ -86,9 +96,7 @@ fn a_delete_cancels_the_chunks_of_an_interrupted_import() {
     simulation.check_recovery();
 }
 
-/// Known issue: a close whose record does not arrive within a second succeeds, but is not clean.
 #[test]
-#[should_panic(expected = "a successful close used a history entry")]
 fn a_ticket_keeps_its_outcome_across_closes_that_succeed_without_a_store() {
     let (mut simulation, first) = start_cluster();
     let generation = simulation.get_session(first).generation;
