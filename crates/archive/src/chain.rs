@@ -18,7 +18,7 @@ use crate::layer::{Extent, FORMAT_VERSION, INDEX_MAGIC, Index, WINDOW_PAGE_COUNT
 use crate::{Archive, ArchiveError, Delta, Entry, LayerReference, Version, compute_digest};
 
 /// The requests that one reader has in flight.
-const READ_CONCURRENCY: usize = 16;
+pub(crate) const READ_CONCURRENCY: usize = 16;
 /// A scan reads this much of a layer at once, so that one request serves many databases.
 const READ_AHEAD_BYTES: u64 = 512 << 10;
 

@@ -31,7 +31,7 @@ pub use bucket::Archive;
 pub use chain::Chain;
 pub use error::ArchiveError;
 pub use layer::{Delta, Entry, LayerReference, Version, WriterId, compute_digest};
-pub use listing::ListedPoint;
+pub use listing::{DatabaseState, ListedPoint};
 pub use location::ArchiveUrl;
 pub use manifest::{Coverage, Manifest, ShardManifest, StoredManifest};
 pub use point::{PointId, PointSelector, PointSummary, Tier};

@@ -24,6 +24,16 @@ pub enum Coverage {
     Outdated,
 }
 
+impl Coverage {
+    pub(crate) fn includes(&self, id: DatabaseId) -> bool {
+        match self {
+            Self::Consistent => true,
+            Self::Recent(missing_ids) => !missing_ids.contains(&id),
+            Self::Outdated => false,
+        }
+    }
+}
+
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ShardManifest {
     /// Oldest first. Their tiers never rise.

@@ -124,10 +124,9 @@ impl Point {
     /// Fails unless the point has the state of the database `id`.
     pub fn check_coverage(&self, id: DatabaseId) -> Result<(), ArchiveError> {
         let shard = self.get_map().get_shard(id);
-        match &self.manifest.shards[shard.0 as usize].coverage {
-            Coverage::Consistent => Ok(()),
-            Coverage::Recent(missing_ids) if !missing_ids.contains(&id) => Ok(()),
-            _ => Err(self.report_gap(shard)),
+        match self.manifest.shards[shard.0 as usize].coverage.includes(id) {
+            true => Ok(()),
+            false => Err(self.report_gap(shard)),
         }
     }
 

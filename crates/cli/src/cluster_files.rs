@@ -42,6 +42,7 @@ pub struct ClusterSpecification {
     pub fault_injection: bool,
     pub storage: Option<toml::Table>,
     pub controller: Option<toml::Table>,
+    pub archive: Option<toml::Table>,
 }
 
 /// The paths within one cluster directory.
@@ -142,6 +143,7 @@ impl ClusterDirectory {
             fault_injection: false,
             storage: None,
             controller: None,
+            archive: None,
         };
         if let Some(template) = self.read_template(&config.nodes)? {
             specification.listens_on_all_interfaces =
@@ -151,6 +153,7 @@ impl ClusterDirectory {
             specification.fault_injection = template.fault_injection;
             (specification.storage, specification.controller) =
                 (template.storage, template.controller);
+            specification.archive = template.archive;
         }
         Ok(specification)
     }
@@ -219,6 +222,11 @@ impl ClusterDirectory {
     }
 }
 
+/// Returns an `[archive]` table with `url`. A relative directory is beside the configuration files.
+pub fn build_archive_table(url: impl ToString) -> toml::Table {
+    toml::Table::from_iter([("url".to_owned(), url.to_string().into())])
+}
+
 /// Returns the path of the pid file that belongs to the node configuration at `config_path`.
 pub(crate) fn get_pid_path(config_path: &Path) -> PathBuf {
     config_path.with_extension("pid")
@@ -270,5 +278,6 @@ fn build_node_config(specification: &ClusterSpecification, node: &NodeInfo) -> N
         nodes: specification.nodes.clone(),
         storage: specification.storage.clone(),
         controller: specification.controller.clone(),
+        archive: specification.archive.clone(),
     }
 }

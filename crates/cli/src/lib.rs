@@ -1,6 +1,7 @@
 //! The `pagegate` command, and the parts of it that tests and benchmarks reuse.
 
 pub mod admin;
+pub mod archive;
 pub mod cluster_files;
 pub mod cluster_status;
 mod commands;

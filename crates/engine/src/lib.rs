@@ -21,7 +21,10 @@ pub use disk::{
     BLOCK_BYTES, CacheMode, DataFile, Directory, DirectoryDisk, Disk, DiskFile, Files, FreeSpace,
     MemoryDisk,
 };
-pub use engine::{Completion, Engine, Job, JobClass, JobContext, TransferInfo, is_space_scarce};
+pub use engine::{
+    ChangeSlice, Completion, Engine, Job, JobClass, JobContext, PinnedLog, Pins, SliceCursor,
+    TransferInfo, is_space_scarce,
+};
 pub use error::{OpenError, StorageError};
 pub use inspection::{inspect_directory, read_cluster_id};
 pub use options::StorageOptions;

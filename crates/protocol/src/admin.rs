@@ -5,6 +5,7 @@ use std::str::FromStr;
 use std::sync::Arc;
 use std::time::Duration;
 
+use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::founding::{Founding, StandbyReason, StandbyReport};
@@ -90,6 +91,8 @@ pub enum AdminRequest {
     /// Asserts that this node's disk lost nothing, so that its waiting shards need only one peer.
     DeclareIntact,
     Founding(FoundingRequest),
+    /// A message about the archive, from an operator or a node. The storage node encodes it.
+    Archive(Bytes),
 }
 
 /// A step of a [founding](crate::founding). The reply is [`AdminReply::Running`] from a node that
@@ -117,6 +120,7 @@ pub enum AdminReply {
     /// With the node's map.
     Running(Arc<ClusterMap>),
     Standby(Box<StandbyReport>),
+    Archive(Bytes),
 }
 
 /// Why a node's replica of a shard is not complete.

@@ -93,8 +93,10 @@ impl Grant {
             Request::GetMap { .. } | Request::Controller { .. } => Senders::All,
             Request::Admin { request, .. } => match request {
                 AdminRequest::GetStatus => Senders::All,
+                AdminRequest::Archive(_) if self == Self::Node => Senders::Nodes,
                 AdminRequest::InjectFault(_)
                 | AdminRequest::DeclareIntact
+                | AdminRequest::Archive(_)
                 | AdminRequest::Founding(_) => Senders::Admins,
             },
             Request::PrepareHistory { .. } => Senders::Admins,

@@ -6,6 +6,17 @@
 /// A defect that a checker must detect.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub enum Bug {
+    VoteDuringPause,
+    CountTimedOutMember,
+    CountLateMember,
+    CountUnrecoveredMember,
+    ReadOneMember,
+    TakeLowestHead,
+    TakeDeclaredHead,
+    AcceptFoldedHead,
+    ChainOnUndeclaredRecords,
+    ShareListCursor,
+    ReplaceWithLowerRank,
     AcknowledgeBeforeFsync,
     SendBeforeWrite,
     SkipFence,
@@ -81,6 +92,17 @@ pub enum Bug {
 impl Bug {
     /// Every defect.
     pub const ALL: &[Self] = &[
+        Self::VoteDuringPause,
+        Self::CountTimedOutMember,
+        Self::CountLateMember,
+        Self::CountUnrecoveredMember,
+        Self::ReadOneMember,
+        Self::TakeLowestHead,
+        Self::TakeDeclaredHead,
+        Self::AcceptFoldedHead,
+        Self::ChainOnUndeclaredRecords,
+        Self::ShareListCursor,
+        Self::ReplaceWithLowerRank,
         Self::AcknowledgeBeforeFsync,
         Self::SendBeforeWrite,
         Self::SkipFence,

@@ -5,6 +5,7 @@
 //! - [`replica::Replica`] is the storage node's side: promises, appends, restart, catch-up.
 //! - [`export`] chooses the head of a copy that takes no generation, and [`database_copy`] stores it.
 //! - [`page_copy`] keeps a copy of the pages current, for a later open.
+//! - [`points`] chooses the heads of a consistent point for the archive.
 //!
 //! They tolerate lost, duplicated, delayed and reordered messages. `now` is any monotonic time;
 //! it drives retries and timeouts only, and safety never depends on it.
@@ -16,6 +17,7 @@ pub mod export;
 pub mod instrumentation;
 pub mod listing;
 pub mod page_copy;
+pub mod points;
 mod quorum;
 pub mod replica;
 mod sorted_map;

@@ -12,6 +12,7 @@
 //! | `workload`, `faults` | The random choices of users and of the environment |
 //! | `controller` | Membership changes: random ones, or those of the production planner |
 //! | `oracle` | The promises, against the contents that hosts wrote |
+//! | `points` | The archive's consistent points |
 //! | `phases` | Liveness and resource bounds after the faults end |
 //!
 //! The placement of shards enters through `Simulation::map`, `get_members` and `shares_shard`; the
@@ -21,6 +22,7 @@
 //! ```text
 //! cargo run --profile simulation -p pagegate-simulation -- --count 1000000
 //! cargo run --profile simulation -p pagegate-simulation -- --load --count 10000
+//! cargo run --profile simulation -p pagegate-simulation -- --points --count 100000
 //! cargo run --profile simulation -p pagegate-simulation -- --seed 7 --trace
 //! TRACE=1 cargo test -p pagegate-simulation NAME_OF_A_SCENARIO
 //! ```
@@ -39,6 +41,7 @@ mod node;
 mod operator;
 mod oracle;
 mod phases;
+mod points;
 mod profile;
 mod random;
 mod runner;

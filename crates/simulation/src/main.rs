@@ -31,6 +31,9 @@ struct Arguments {
     /// checks the latency of tickets. Such a seed takes about five times as long.
     #[arg(long)]
     load: bool,
+    /// Takes points of the archive under the workload and the faults, and checks each.
+    #[arg(long, conflicts_with = "load")]
+    points: bool,
     /// Enables a deliberate bug, such as SkipFence.
     #[arg(long, value_parser = parse_bug)]
     bug: Option<Bug>,
@@ -41,7 +44,7 @@ fn parse_bug(name: &str) -> Result<Bug, String> {
 }
 
 fn main() -> ExitCode {
-    let Arguments { seed, count, trace, no_faults, load, bug } = Arguments::parse();
+    let Arguments { seed, count, trace, no_faults, load, points, bug } = Arguments::parse();
     if !IS_INSTRUMENTED {
         eprintln!("the simulation needs debug assertions; build it with --profile simulation");
         return ExitCode::FAILURE;
@@ -54,7 +57,13 @@ fn main() -> ExitCode {
         // The report has each message, and the replay of one seed shows its source location.
         std::panic::set_hook(Box::new(|_| ()));
     }
-    let options = RunOptions { bug, is_fault_free: no_faults, is_traced: trace, has_load: load };
+    let options = RunOptions {
+        bug,
+        is_fault_free: no_faults,
+        is_traced: trace,
+        has_load: load,
+        has_points: points,
+    };
     let progress = if count > 1 { ProgressBar::new(count) } else { ProgressBar::hidden() };
     let start = Instant::now();
     let report = run_seeds(seed..end_seed, options, |report| {

@@ -20,6 +20,8 @@ pub struct RunOptions {
     pub is_traced: bool,
     /// Selects the seeds that check progress under load, and not those that check safety alone.
     pub has_load: bool,
+    /// Selects the seeds that take points of the archive.
+    pub has_points: bool,
 }
 
 /// A failed check or a panic of the production code.
@@ -42,6 +44,7 @@ impl fmt::Display for Failure {
             write!(formatter, " --bug {bug:?}")?;
         }
         write!(formatter, "{}", if options.has_load { " --load" } else { "" })?;
+        write!(formatter, "{}", if options.has_points { " --points" } else { "" })?;
         write!(formatter, "{}", if options.is_fault_free { " --no-faults" } else { "" })
     }
 }
@@ -92,8 +95,13 @@ impl fmt::Display for Report {
 
 /// Runs one seed on the current thread.
 pub fn run_seed(seed: u64, options: RunOptions) -> Report {
-    let mut profile =
-        if options.has_load { load_seed::draw_profile(seed) } else { Profile::from_seed(seed) };
+    let mut profile = if options.has_load {
+        load_seed::draw_profile(seed)
+    } else if options.has_points {
+        Profile::from_point_seed(seed)
+    } else {
+        Profile::from_seed(seed)
+    };
     if options.is_fault_free {
         profile.remove_faults();
     }
@@ -106,6 +114,8 @@ pub fn run_seed(seed: u64, options: RunOptions) -> Report {
         let mut simulation = Simulation::new(profile, seed, options.is_traced);
         if options.has_load {
             simulation.run_load_seed(options.is_fault_free);
+        } else if options.has_points {
+            simulation.run_point_seed();
         } else {
             simulation.run_random_steps();
             simulation.check_recovery();

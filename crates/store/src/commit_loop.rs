@@ -110,6 +110,9 @@ impl CommitLoop {
             }
             State::Taken(_) => unreachable!("the driver commits each group that it takes"),
         }
+        if node.is_paused(now) {
+            return false;
+        }
         let is_idle = now >= self.last_frame_time + IDLE_TIMEOUT;
         self.is_root_due = is_idle && self.wal.has_unrecorded_frames()
             || now >= self.last_root_time.saturating_add(self.root_interval);

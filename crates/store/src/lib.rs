@@ -22,7 +22,8 @@ pub use node::{Node, PARTITION_COUNT, Urgency};
 pub use pagegate_engine::{
     BLOCK_BYTES, CacheMode, Completion, DataFile, Destination, Directory, DirectoryDisk, Disk,
     DiskFile, Files, FreeSpace, Identity, Job, JobClass, JobContext, MemoryDisk, OpenError,
-    StorageError, StorageOptions, TransferInfo, inspect_directory, wal,
+    PinnedLog, SliceCursor, StorageError, StorageOptions, TransferInfo, inspect_directory, wal,
 };
 pub use recovery::recover_node;
+pub use server::{ArchiveStatus, PointResult, request_archive_status, request_point};
 pub use shared_node::{NodeGuard, RunBlocking, SharedNode};

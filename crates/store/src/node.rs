@@ -3,6 +3,7 @@
 mod admission;
 mod credit;
 mod partitions;
+mod points;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -57,6 +58,8 @@ pub struct Node {
     last_refusal_time: Duration,
     next_successor_probe: Duration,
     has_found_successor: bool,
+    /// No group commit starts before this time.
+    pause_end: Duration,
 }
 
 impl Node {
@@ -84,6 +87,7 @@ impl Node {
             last_refusal_time: Duration::ZERO,
             next_successor_probe: SUCCESSOR_PROBE_INTERVAL,
             has_found_successor: false,
+            pause_end: Duration::ZERO,
         }
     }
 

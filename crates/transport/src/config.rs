@@ -137,6 +137,8 @@ pub struct NodeConfig {
     pub storage: Option<toml::Table>,
     /// The `[controller]` table, which the controller parses.
     pub controller: Option<toml::Table>,
+    /// The `[archive]` table, which the storage node parses. Without it there is no archive.
+    pub archive: Option<toml::Table>,
 }
 
 impl NodeConfig {
@@ -146,6 +148,15 @@ impl NodeConfig {
         let mut config: Self = parse_file(path)?;
         config.validate().map_err(|reason| build_invalid_error(path, reason))?;
         resolve_paths(path, [&mut config.data_directory, &mut config.ca, &mut config.credential])?;
+        if let Some(toml::Value::String(url)) =
+            config.archive.as_mut().and_then(|it| it.get_mut("url"))
+            && !url.is_empty()
+            && !url.contains("://")
+        {
+            let mut directory = PathBuf::from(&url);
+            resolve_paths(path, [&mut directory])?;
+            *url = directory.display().to_string();
+        }
         Ok(config)
     }
 

@@ -6,11 +6,13 @@ use std::time::Duration;
 
 use clap::{ArgGroup, Args, Parser, Subcommand};
 use humantime::parse_duration;
+use pagegate_archive::ArchiveUrl;
 use pagegate_protocol::admin::Latency;
 use pagegate_protocol::{DEFAULT_RANGES_PER_NODE, DatabaseName};
 use pagegate_transport::config::DEFAULT_SHARD_COUNT;
 use pagegate_transport::expiry::{DEFAULT_LIFETIME_DAYS, MAX_LIFETIME_DAYS};
 
+use super::history::HistoryArguments;
 use crate::process::LogFormat;
 
 /// Private SQLite databases that commit locally and become durable on replicated storage nodes.
@@ -83,6 +85,8 @@ pub enum Command {
         #[arg(long)]
         json: bool,
     },
+    /// List the points to which databases can be restored, oldest first, and any gaps
+    History(HistoryArguments),
     /// Print the placement key of each name, without a cluster
     ///
     /// Databases with adjacent keys share nodes, so give each host a range of keys.
@@ -231,6 +235,13 @@ pub struct UpArguments {
     /// Make the nodes refuse `pagegate fault`
     #[arg(long)]
     pub no_fault_injection: bool,
+    /// Where the history is kept: s3://BUCKET/PREFIX or a directory [default: DIR/archive, or that
+    /// of the cluster in DIR]
+    #[arg(long, value_name = "URL")]
+    pub archive: Option<ArchiveUrl>,
+    /// Keep no history
+    #[arg(long, conflicts_with = "archive")]
+    pub no_archive: bool,
 }
 
 #[derive(Args)]
@@ -257,6 +268,9 @@ pub struct InitArguments {
     /// Make the nodes accept `pagegate fault`
     #[arg(long)]
     pub fault_injection: bool,
+    /// Where the history is kept: s3://BUCKET/PREFIX, or a directory that all machines share
+    #[arg(long, value_name = "URL")]
+    pub archive: Option<ArchiveUrl>,
 }
 
 #[derive(Subcommand)]

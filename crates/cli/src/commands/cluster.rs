@@ -4,13 +4,14 @@ use std::pin::pin;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
+use pagegate_archive::ArchiveUrl;
 use pagegate_protocol::{NodeId, NodeInfo, REPLICA_COUNT};
 use pagegate_transport::ClusterConfig;
 
 use super::arguments::{InitArguments, UpArguments};
 use super::output::{print_diagnostic, print_line};
-use crate::cluster_files::{ClusterDirectory, ClusterSpecification};
-use crate::local_cluster::{LocalCluster, LocalClusterOptions, POLL_INTERVAL};
+use crate::cluster_files::{ClusterDirectory, ClusterSpecification, build_archive_table};
+use crate::local_cluster::{ArchiveSetting, LocalCluster, LocalClusterOptions, POLL_INTERVAL};
 use crate::process::listen_for_shutdown;
 
 /// How often a cluster that cannot serve yet says why.
@@ -29,6 +30,11 @@ pub async fn run_local_cluster(arguments: UpArguments) -> Result<()> {
         base_port: arguments.base_port,
         latency: arguments.latency.unwrap_or_default(),
         fault_injection: !arguments.no_fault_injection,
+        archive: match arguments.archive {
+            Some(url) => ArchiveSetting::Table(build_absolute_archive_table(url)?),
+            None if arguments.no_archive => ArchiveSetting::Disabled,
+            None => ArchiveSetting::Default,
+        },
         ..LocalClusterOptions::new(std::env::current_exe()?, arguments.data_dir)
     })?;
     let result = tokio::select! {
@@ -93,8 +99,15 @@ pub fn initialize_cluster(arguments: InitArguments) -> Result<()> {
         fault_injection: arguments.fault_injection,
         storage: None,
         controller: None,
+        archive: arguments.archive.map(build_absolute_archive_table).transpose()?,
     };
     ClusterDirectory::new(&arguments.output_dir).initialize(&specification)?;
+    if specification.archive.is_none() {
+        print_diagnostic(
+            "The cluster has no archive, so no database can be restored to an earlier point. To keep \
+             one, pass --archive URL, or add [archive] with a url to each node-i.toml.",
+        );
+    }
     print_line(format_args!(
         "Wrote a cluster of {} nodes to {}. Copy these files, with their relative paths:
   to node i:     node-i.toml   credentials/ca.pem  credentials/node-i.pem
@@ -106,6 +119,14 @@ Then run `pagegate cluster create` once, before you copy cluster.toml.",
         specification.nodes.len(),
         arguments.output_dir.display()
     ))
+}
+
+/// A directory on the command line is relative to the current one.
+fn build_absolute_archive_table(url: ArchiveUrl) -> Result<toml::Table> {
+    Ok(build_archive_table(match url {
+        ArchiveUrl::Directory(path) => ArchiveUrl::Directory(std::path::absolute(path)?),
+        url => url,
+    }))
 }
 
 fn parse_node(text: &str, id: NodeId) -> Result<NodeInfo> {

@@ -7,6 +7,7 @@ mod demo;
 mod file_names;
 mod file_transfer;
 mod founding;
+mod history;
 mod maintenance;
 mod membership;
 mod output;
@@ -157,6 +158,7 @@ async fn run_command(command: Command, config_path: Option<PathBuf>) -> Result<(
         Command::Delete { name, epoch } => {
             databases::delete_database(get_config_path()?, &name, epoch).await
         }
+        Command::History(arguments) => history::run_history(get_config_path(), arguments).await,
         Command::Placement { names, hosts } => placement::print_placement(&names, hosts),
         Command::Status { name, json } => {
             databases::print_status(get_config_path()?, name.as_ref(), json).await

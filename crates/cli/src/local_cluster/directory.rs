@@ -9,7 +9,7 @@ use pagegate_protocol::{NodeId, NodeInfo, REPLICA_COUNT};
 use pagegate_transport::{ClusterConfig, NodeConfig};
 
 use super::addresses::{build_addresses, check_address_is_free, choose_addresses, format_address};
-use super::{LocalClusterOptions, to_node_id};
+use super::{ArchiveSetting, LocalClusterOptions, to_node_id};
 use crate::cluster_files::{ClusterDirectory, ClusterSpecification, get_pid_path};
 use crate::config_file::update_config;
 use crate::lock::{lock_pid_file, try_lock_file};
@@ -37,6 +37,7 @@ pub(super) fn prepare_directory(options: &LocalClusterOptions) -> Result<(Cluste
             fault_injection: options.fault_injection,
             storage: options.storage.clone(),
             controller: options.controller.clone(),
+            archive: options.archive.apply_to(None),
         })?;
     }
     let lock = File::open(&path).with_context(|| format!("cannot open {path:?}"))?;
@@ -68,7 +69,13 @@ pub(crate) fn choose_added_node(nodes: &[NodeInfo]) -> Result<(String, String)> 
 
 fn reconfigure_cluster(directory: &ClusterDirectory, options: &LocalClusterOptions) -> Result<()> {
     let config_path = directory.get_config_path();
-    let mut nodes = ClusterConfig::from_file(&config_path)?.nodes;
+    let ClusterConfig { mut nodes, cluster_id, .. } = ClusterConfig::from_file(&config_path)?;
+    // Until an upgrade has ended, the earlier release must be able to read the files.
+    let is_upgrade = cluster_id.is_none() && !directory.is_uncreated();
+    let archive = match &options.archive {
+        ArchiveSetting::Default if is_upgrade => &ArchiveSetting::Unchanged,
+        setting => setting,
+    };
     ensure!(
         nodes.len() == options.node_count,
         "{config_path:?} has {} nodes, but the node count is {}",
@@ -114,6 +121,7 @@ fn reconfigure_cluster(directory: &ClusterDirectory, options: &LocalClusterOptio
             config.fault_injection = options.fault_injection;
             config.storage = options.storage.clone().or(config.storage.take());
             config.controller = options.controller.clone().or(config.controller.take());
+            config.archive = archive.apply_to(config.archive.take());
         })?;
     }
     update_config(&config_path, |config: &mut ClusterConfig| config.nodes = nodes)

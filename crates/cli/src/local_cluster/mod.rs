@@ -20,7 +20,7 @@ use pagegate_transport::config::DEFAULT_SHARD_COUNT;
 use rustix::process::Signal;
 
 use crate::admin::AdminClient;
-use crate::cluster_files::ClusterDirectory;
+use crate::cluster_files::{ClusterDirectory, build_archive_table};
 use crate::founding::{FoundingCommand, FoundingProgress};
 use crate::node_process::NodeProcess;
 
@@ -47,6 +47,32 @@ pub struct LocalClusterOptions {
     pub storage: Option<toml::Table>,
     /// The `[controller]` table of every node. `None` keeps an existing cluster's.
     pub controller: Option<toml::Table>,
+    pub archive: ArchiveSetting,
+}
+
+/// The `[archive]` table of every node.
+#[derive(Clone, Debug)]
+pub enum ArchiveSetting {
+    /// A new cluster has none, and an existing one keeps its own.
+    Unchanged,
+    /// The directory `archive` beside the configuration files, unless the cluster has another.
+    Default,
+    /// These keys replace those of an existing table.
+    Table(toml::Table),
+    Disabled,
+}
+
+impl ArchiveSetting {
+    fn apply_to(&self, existing: Option<toml::Table>) -> Option<toml::Table> {
+        match self {
+            Self::Unchanged => existing,
+            Self::Default => existing.or(Some(build_archive_table("archive"))),
+            Self::Table(table) => {
+                Some(existing.into_iter().flatten().chain(table.clone()).collect())
+            }
+            Self::Disabled => None,
+        }
+    }
 }
 
 impl LocalClusterOptions {
@@ -62,6 +88,7 @@ impl LocalClusterOptions {
             shard_count: DEFAULT_SHARD_COUNT,
             storage: None,
             controller: None,
+            archive: ArchiveSetting::Unchanged,
         }
     }
 }

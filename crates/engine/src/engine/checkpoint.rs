@@ -14,6 +14,7 @@ use pagegate_replication::replica::{Log, Replica, ShardRecord};
 
 use super::commit::Committer;
 use super::inventory::Inventory;
+use super::pins::Pins;
 use crate::StorageOptions;
 use crate::disk::DiskPace;
 use crate::outbox::Outbox;
@@ -112,6 +113,8 @@ pub struct Checkpointer {
     /// Random for each start.
     nonce: u64,
     pub completed_count: u64,
+    /// The heads that the archive needs, and that a fold would pass.
+    pub pins: Pins,
 }
 
 /// Returns the extents of `entry` that hold the first records of `log` and are worth keeping, so
@@ -146,6 +149,7 @@ impl Checkpointer {
             has_failed: false,
             nonce,
             completed_count: 0,
+            pins: Pins::default(),
         }
     }
 
@@ -281,6 +285,7 @@ impl Checkpointer {
                 replica.capture_unfolded_log(id)
             } else {
                 self.quiet_logs.remove(&id);
+                self.pins.pin_before_fold(id, replica, inventory);
                 replica.capture_log(id)
             };
             let entry = inventory.get_entry(id).filter(|_| !is_requested);

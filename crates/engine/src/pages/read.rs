@@ -197,7 +197,7 @@ impl<'a> StoredView<'a> {
     }
 
     /// Returns the checksum of each page, as `u32le`. It reads only the indexes.
-    pub(super) fn list_checksums(&mut self) -> Result<Vec<u8>, PageError> {
+    pub fn list_checksums(&mut self) -> Result<Vec<u8>, PageError> {
         let page_count = count_pages(self.view.file_size);
         let versions = self.open_stack(0, |_| true)?.list_versions(page_count);
         let is_present =

@@ -1,5 +1,7 @@
 //! The databases of a replica, divided into partitions that threads can change at the same time.
 
+mod saved_heads;
+
 use std::collections::BTreeMap;
 use std::hash::{Hash, Hasher};
 use std::ops::{Index, RangeBounds};
@@ -8,6 +10,7 @@ use std::sync::Arc;
 use foldhash::HashMap;
 use pagegate_protocol::{ClusterMap, DatabaseId, ShardId};
 
+use self::saved_heads::SavedHead;
 use super::database::Database;
 use super::lag_counts::{LagCounts, ShardLagCounts};
 
@@ -16,6 +19,8 @@ struct Entry {
     database: Box<Database>,
     /// Whether the database is in [`LogPartition::listed_ids`].
     is_listed: bool,
+    /// Every mutable borrow of `database` saves it first.
+    saved_head: SavedHead,
 }
 
 impl Entry {
@@ -37,6 +42,8 @@ pub struct LogPartition {
     listed_ids: Vec<DatabaseId>,
     /// The databases that changed while the partition was lent, and are not in `ChangedLogs`.
     pub(super) changed_ids: Vec<DatabaseId>,
+    /// That of [`Databases`], while the partition is lent.
+    pause_number: u32,
 }
 
 impl LogPartition {
@@ -47,6 +54,7 @@ impl LogPartition {
     pub(super) fn get_mut(&mut self, id: &DatabaseId) -> Option<&mut Box<Database>> {
         let entry = self.entries.get_mut(id)?;
         entry.add_to_list(&mut self.listed_ids);
+        entry.saved_head.save(self.pause_number, &entry.database.log);
         Some(&mut entry.database)
     }
 
@@ -78,6 +86,8 @@ pub(super) struct Databases {
     /// The database that was last borrowed for a change, with its part of `lag_counts`. Only it can
     /// differ from those counts, or be dirty and not listed.
     unrecorded: Option<(DatabaseId, LagCounts)>,
+    /// The pauses of this process so far.
+    pause_number: u32,
 }
 
 // The boxes are a part of the values' type, which callers name.
@@ -90,6 +100,7 @@ impl Databases {
             lent_count: 0,
             lag_counts: ShardLagCounts::new(map),
             unrecorded: None,
+            pause_number: 0,
         }
     }
 
@@ -109,8 +120,9 @@ impl Databases {
     pub fn get_mut(&mut self, id: &DatabaseId) -> Option<&mut Box<Database>> {
         self.assert_complete();
         self.record_last_change();
-        let database =
-            &mut self.partitions.iter_mut().find_map(|it| it.entries.get_mut(id))?.database;
+        let Entry { database, saved_head, .. } =
+            self.partitions.iter_mut().find_map(|it| it.entries.get_mut(id))?;
+        saved_head.save(self.pause_number, &database.log);
         self.unrecorded = Some((*id, LagCounts::from_database(database)));
         Some(database)
     }
@@ -140,7 +152,11 @@ impl Databases {
         create_database: impl FnOnce() -> Box<Database>,
     ) -> &mut Box<Database> {
         if self.find_partition(&id).is_none() {
-            let entry = Entry { database: create_database(), is_listed: false };
+            let entry = Entry {
+                database: create_database(),
+                is_listed: false,
+                saved_head: SavedHead::default(),
+            };
             self.partitions[0].entries.insert(id, entry);
             self.partition_indexes.insert(id, 0);
         }
@@ -179,8 +195,9 @@ impl Databases {
         self.record_last_change();
         for (id, index) in self.partition_indexes.range(ids) {
             let partition = &mut self.partitions[*index];
-            let database =
-                &mut partition.entries.get_mut(id).expect("the partition has it").database;
+            let Entry { database, saved_head, .. } =
+                partition.entries.get_mut(id).expect("the partition has it");
+            saved_head.save(self.pause_number, &database.log);
             let old = LagCounts::from_database(database);
             update(database);
             partition.record_change(id, old, &mut self.lag_counts);
@@ -233,7 +250,10 @@ impl Databases {
     pub fn lend_partition(&mut self, index: usize) -> LogPartition {
         self.record_last_change();
         self.lent_count += 1;
-        std::mem::take(self.get_partition_mut(index))
+        LogPartition {
+            pause_number: self.pause_number,
+            ..std::mem::take(self.get_partition_mut(index))
+        }
     }
 
     /// Returns the partition in its place.

@@ -12,6 +12,8 @@ use crate::{
     prefetches, regressions, restarts,
 };
 
+/// Only the seeds that take points fail with this.
+const WRONG_POINT: &str = "wrong point";
 const MAX_SEED_COUNT: u64 = 5000;
 /// They need two running processes of one node, which only the model check has.
 const MODEL_CHECKED_BUGS: [Bug; 2] = [Bug::AdoptOtherIncarnation, Bug::AcceptSecondNonce];
@@ -20,6 +22,7 @@ const MODEL_CHECKED_BUGS: [Bug; 2] = [Bug::AdoptOtherIncarnation, Bug::AcceptSec
 fn get_detection(bug: Bug) -> (&'static str, Option<fn()>) {
     const LOST_WRITE: &str = "durable write lost";
     match bug {
+        Bug::VoteDuringPause | Bug::CountTimedOutMember | Bug::CountLateMember | Bug::CountUnrecoveredMember | Bug::ReadOneMember | Bug::TakeLowestHead | Bug::TakeDeclaredHead | Bug::AcceptFoldedHead | Bug::ChainOnUndeclaredRecords | Bug::ShareListCursor | Bug::ReplaceWithLowerRank => (WRONG_POINT, None),
         Bug::SkipFence
         | Bug::ResolveAtOneAck
         | Bug::AdoptLongestLog
@@ -160,7 +163,11 @@ fn get_detection(bug: Bug) -> (&'static str, Option<fn()>) {
 fn is_detected(bug: Bug) -> bool {
     let (expected, scenario) = get_detection(bug);
     let Some(scenario) = scenario else {
-        let options = RunOptions { bug: Some(bug), ..RunOptions::default() };
+        let options = RunOptions {
+            bug: Some(bug),
+            has_points: expected == WRONG_POINT,
+            ..RunOptions::default()
+        };
         let mut failures = (0..MAX_SEED_COUNT).flat_map(|seed| run_seed(seed, options).failures);
         return failures.any(|failure| failure.message.starts_with(expected));
     };

@@ -30,8 +30,10 @@ fn collect_branch_names(path: &Path, names: &mut BTreeSet<String>) {
 
 #[test]
 fn the_fixed_seeds_pass_and_reach_every_fault_and_branch() {
-    let report = run_seeds(0..1000, RunOptions::default(), |_| ());
+    let mut report = run_seeds(0..1000, RunOptions::default(), |_| ());
     assert!(report.failures.is_empty(), "{report}");
+    let options = RunOptions { has_points: true, ..RunOptions::default() };
+    report.branch_counts.extend(run_seeds(0..1, options, |_| ()).branch_counts);
 
     // Fewer than one seed in 300 reaches the branches of these scenarios.
     flushing::a_large_batch_is_atomic_across_checkpoints_and_power_loss();

@@ -108,7 +108,7 @@ pub fn a_withheld_node_gets_the_records_that_need_its_vote() {
     let frames = observe_requests(&mut simulation, C, SETTLE_TIME);
     assert_eq!(list_requests(&frames).len(), list_record_indexes(&frames).len() + 1, "one notice");
     simulation.write_durably(session, Write::Small);
-    assert_eq!(list_record_indexes(&observe_requests(&mut simulation, C, SETTLE_TIME)), []);
+    assert_eq!(list_record_indexes(&observe_requests(&mut simulation, C, SETTLE_TIME)), [0_u64; 0]);
 
     set_host_links(&mut simulation, 0, &[B], LinkMode::Drop);
     simulation.send_write(session, Write::Small);

@@ -2,17 +2,28 @@
 
 use std::time::UNIX_EPOCH;
 
+use pagegate_protocol::Role;
 use pagegate_protocol::admin::{AdminReply, AdminRequest, FoundingRequest, NodeStatus};
 use rustix::time::{ClockId, clock_gettime};
 
 use super::Server;
 
-pub(super) fn handle_request(server: &Server, request: AdminRequest) -> AdminReply {
-    if !matches!(request, AdminRequest::GetStatus | AdminRequest::Founding(_)) {
+pub(super) async fn handle_request(
+    server: &Server,
+    role: Role,
+    request: AdminRequest,
+) -> AdminReply {
+    if !matches!(
+        request,
+        AdminRequest::GetStatus | AdminRequest::Founding(_) | AdminRequest::Archive(_)
+    ) {
         tracing::info!(?request, "an operator's request");
     }
     let shard_count = match request {
         AdminRequest::GetStatus => return AdminReply::Status(Box::new(get_status(server))),
+        AdminRequest::Archive(payload) => {
+            return AdminReply::Archive(server.handle_archive_request(role, &payload).await.into());
+        }
         AdminRequest::DeclareIntact => {
             server.get_controller().declare_intact();
             server.update_node(|node, now| node.declare_intact(now))

@@ -5,10 +5,12 @@
 //! | `store-commit`, `store-wal` | The commit path. They block only on the node's lock and the WAL's write. |
 //! | The caller's runtime | Handshakes, peers, replies with pages, the controller and monitoring |
 //! | `store-tick` | Timers, and the checks of the data directory |
+//! | `store-archive` | Reads and uploads for the archive, at a low priority |
 //! | The pools of `workers` | All other disk work |
 
 mod access;
 mod admin;
+mod archive;
 mod commit_threads;
 mod connections;
 mod controller;
@@ -39,6 +41,8 @@ use tokio::net::TcpListener;
 use tokio::sync::{Notify, mpsc, oneshot};
 use tokio::task::JoinSet;
 
+use self::archive::{ArchiveOptions, ArchiveService};
+pub use self::archive::{ArchiveStatus, PointResult, request_archive_status, request_point};
 use self::commit_threads::CommitThreads;
 pub(crate) use self::controller::{read_state_file, write_state_file};
 use self::faults::Faults;
@@ -78,6 +82,7 @@ struct Server {
     /// Ends the server, so that the node goes into standby.
     suspension: Notify,
     controller: OnceLock<Controller>,
+    archive: ArchiveService,
     faults: Faults,
     monitor: monitor::Monitor,
     start: Instant,
@@ -164,6 +169,7 @@ impl Drop for PanicGuard<'_> {
 pub(crate) struct ServerOptions {
     storage: StorageOptions,
     controller: ControllerOptions,
+    archive: Option<ArchiveOptions>,
 }
 
 impl ServerOptions {
@@ -174,8 +180,10 @@ impl ServerOptions {
         let controller =
             ControllerOptions::from_table(config.controller.clone().unwrap_or_default())
                 .map_err(NodeError::ControllerOptions)?;
+        let archive = config.archive.clone().map(ArchiveOptions::from_table);
+        let archive = archive.transpose().map_err(NodeError::ArchiveOptions)?;
         config.load_acceptor()?;
-        Ok(Self { storage, controller })
+        Ok(Self { storage, controller, archive })
     }
 }
 
@@ -198,7 +206,7 @@ pub(crate) async fn bind_listeners(
 /// Recovers the locked `disk` in the cluster of `map`, and serves it.
 pub(crate) async fn run_server(
     config: &NodeConfig,
-    ServerOptions { storage: options, controller: controller_options }: &ServerOptions,
+    ServerOptions { storage: options, controller: controller_options, archive }: &ServerOptions,
     (disk, identity, map): (Arc<DirectoryDisk>, Identity, Arc<ClusterMap>),
     shutdown: impl Future<Output = ()>,
 ) -> Result<Exit, NodeError> {
@@ -236,6 +244,7 @@ pub(crate) async fn run_server(
         suspension: Notify::new(),
         path_check: commit_loop.get_path_check(),
         controller: OnceLock::new(),
+        archive: ArchiveService::new(config.id, archive.clone()),
         faults: Faults::new(config.fault_injection, config.latency),
         monitor: monitor::Monitor::new(config, acceptor.clone(), connector.clone()),
         start: Instant::now(),
@@ -263,6 +272,7 @@ pub(crate) async fn run_server(
     ));
     tasks
         .spawn(controller::rewrite_state_file_periodically(server.clone(), options.scrub_interval));
+    tasks.spawn(archive::run_archive(server.clone()));
     tasks.spawn(monitor::run_monitor(server.clone(), metrics_listener));
 
     let result = tokio::select! {

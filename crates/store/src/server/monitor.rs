@@ -232,6 +232,7 @@ fn render_metrics(server: &Server, health: &ClusterHealth) -> String {
         "The time to write and fsync one group commit",
         server.monitor.wal_write_latency.clone(),
     );
+    server.archive.add_metrics(&mut exposition);
     exposition.add_certificate_expiry(server.monitor.connector.get_expiry());
     exposition.render_text()
 }

@@ -78,7 +78,7 @@ pub(super) async fn read_requests(
                     match (request, authorization) {
                         (Request::Admin { token, request }, _) => {
                             let reply = match authorization {
-                                Ok(()) => admin::handle_request(server, request),
+                                Ok(()) => admin::handle_request(server, role, request).await,
                                 Err(denial) => AdminReply::Refused(denial.to_string()),
                             };
                             send_reply(Reply::Admin { token, reply });

@@ -117,7 +117,7 @@ impl Server {
 }
 
 /// On Linux this affects only the calling thread. I/O schedulers with priorities follow it too.
-fn lower_thread_priority() {
+pub(super) fn lower_thread_priority() {
     if let Err(error) = rustix::process::nice(BACKGROUND_NICENESS) {
         tracing::warn!(%error, "cannot lower the priority of a background thread");
     }

@@ -1,0 +1,135 @@
+//! The archive in a real S3 server. This binary has one test, because that sets the environment.
+
+#[path = "archive/points.rs"]
+mod points;
+mod support;
+
+use std::net::{Ipv4Addr, SocketAddr, TcpListener};
+use std::path::Path;
+use std::process::{Command, Stdio};
+use std::time::{Duration, SystemTime};
+
+use pagegate_archive::{
+    Archive, ArchiveUrl, PointId, PointSelector, Requirement, Retention, Tier, WriterId,
+};
+use pagegate_cli::cluster_files::build_archive_table;
+use pagegate_cli::local_cluster::ArchiveSetting;
+use rustix::process::Signal;
+use tempfile::TempDir;
+use tokio::process::Child;
+
+use self::points::{Ring, open_point};
+use self::support::command::send_signal;
+use self::support::{TIMEOUT, TestCluster, wait_until};
+
+const ACCESS_KEY: &str = "test-user";
+const SECRET_KEY: &str = "test-password";
+
+fn start_minio(directory: &Path, address: SocketAddr) -> Child {
+    let script = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../scripts/install-minio.sh");
+    let output = Command::new(script).stderr(Stdio::inherit()).output().unwrap();
+    assert!(output.status.success(), "cannot install MinIO");
+    let mut command =
+        tokio::process::Command::new(String::from_utf8(output.stdout).unwrap().trim_end());
+    command
+        .args(["server", "--quiet", "--address", &address.to_string()])
+        .arg(directory.join("data"));
+    command.env_clear().env("HOME", directory).env("PATH", "/usr/bin:/bin");
+    command.env("MINIO_ROOT_USER", ACCESS_KEY).env("MINIO_ROOT_PASSWORD", SECRET_KEY);
+    // It contacts no other host, and opens no other port.
+    command.env("MINIO_UPDATE", "off").env("MINIO_BROWSER", "off");
+    command.stdout(Stdio::null()).kill_on_drop(true).spawn().unwrap()
+}
+
+#[test]
+fn points_in_s3_survive_its_outage_and_the_loss_of_the_cluster() {
+    let inherited = std::env::vars().map(|(name, _)| name);
+    let inherited = inherited
+        .filter(|name| name.starts_with("AWS_") || name.to_lowercase().ends_with("_proxy"));
+    // SAFETY: no other thread reads the environment yet. With static credentials, no client asks a
+    // metadata service.
+    unsafe {
+        inherited.collect::<Vec<_>>().iter().for_each(|name| std::env::remove_var(name));
+        std::env::set_var("AWS_ACCESS_KEY_ID", ACCESS_KEY);
+        std::env::set_var("AWS_SECRET_ACCESS_KEY", SECRET_KEY);
+    }
+    tokio::runtime::Runtime::new().unwrap().block_on(run_test());
+}
+
+async fn run_test() {
+    let directory = TempDir::new().unwrap();
+    std::fs::create_dir_all(directory.path().join("data/bucket")).unwrap();
+    let address = TcpListener::bind((Ipv4Addr::LOCALHOST, 0)).unwrap().local_addr().unwrap();
+    let mut minio = start_minio(directory.path(), address);
+    let url: ArchiveUrl =
+        format!("s3://bucket/game/prod?endpoint=http://{address}").parse().unwrap();
+    let wait_for_minio = async || {
+        let is_up = async || {
+            !matches!(
+                Archive::discover(&url).await,
+                Err(pagegate_archive::ArchiveError::Unavailable { .. })
+            )
+        };
+        wait_until("MinIO answers", is_up).await;
+    };
+    wait_for_minio().await;
+
+    let configure = |options: &mut pagegate_cli::local_cluster::LocalClusterOptions| {
+        options.archive = ArchiveSetting::Table(build_archive_table(&url));
+        options.latency = "2ms..10ms".parse().unwrap();
+    };
+    let cluster = TestCluster::start_with(configure).await;
+    let mut ring = Ring::start(&cluster.connect_host().await, "ring").await;
+    cluster.run_sql("large", "CREATE TABLE t AS SELECT randomblob(20000000);").await;
+    let mut history = Vec::new();
+    let mut create_point = async || {
+        ring.wait_for_commits(10).await;
+        let count = ring.get_resolved_count();
+        history.push((cluster.get_admin().create_point(TIMEOUT).await.unwrap(), count));
+    };
+    create_point().await;
+
+    send_signal(minio.id().unwrap(), Signal::STOP);
+    let command = cluster.build_command(&["history", "create-point", "--timeout", "2s"]);
+    command.expect_failure("no consistent point was complete within").await;
+    ring.wait_for_commits(20).await;
+    minio.kill().await.unwrap();
+    cluster.build_command(&["history", "create-point"]).expect_failure("is unavailable").await;
+    ring.wait_for_commits(20).await;
+    let _minio = start_minio(directory.path(), address);
+    wait_for_minio().await;
+    create_point().await;
+    create_point().await;
+    ring.stop().await;
+    drop(cluster);
+
+    let archive = Archive::discover(&url).await.unwrap();
+    for (id, count) in &history {
+        assert!(ring.verify_point(&open_point(&archive, *id).await).await >= *count);
+    }
+
+    // The requests of a merge and of the collector work too.
+    let mut manifest =
+        archive.read_parent(&archive.list_manifests().await.unwrap()).await.unwrap().unwrap();
+    let length = ring.verify_point(&archive.open_point(&manifest.summary).await.unwrap()).await;
+    let writer = WriterId { is_merge: true, id: PointId::new(manifest.summary.id.sequence, 0) };
+    for (shard, chain) in manifest.map.iter_shards().zip(&mut manifest.shards) {
+        chain.layers =
+            archive.merge_layers(shard, &chain.layers, Tier::Daily, writer).await.unwrap();
+    }
+    manifest.summary.tier = Tier::Daily;
+    archive.write_manifest(&manifest).await.unwrap();
+    let now = SystemTime::now() + Duration::from_hours(7);
+    let references = archive.expire_points(&Retention::default(), now).await.unwrap();
+    for (shard, references) in manifest.map.iter_shards().zip(&references) {
+        archive.collect_garbage(shard, references, true).await.unwrap();
+    }
+    assert_eq!(archive.list_points().await.unwrap().len(), 1);
+    let point =
+        archive.find_point(&PointSelector::Latest, Requirement::Databases(&[])).await.unwrap();
+    assert_eq!(ring.verify_point(&point).await, length);
+    let large = point
+        .find_database("large".parse::<pagegate_protocol::DatabaseName>().unwrap().to_id())
+        .await;
+    large.unwrap().unwrap().write_file(&directory.path().join("large.db")).await.unwrap();
+}

@@ -1,0 +1,49 @@
+//! A node's part in a point: the pause, and the pins of its heads.
+
+use std::time::Duration;
+
+use pagegate_engine::{PinnedLog, Pins, is_space_scarce};
+use pagegate_protocol::ShardId;
+use pagegate_replication::instrumentation::{Bug, has_bug};
+use pagegate_replication::points::{HeadRequest, PauseId, PauseReply};
+
+use super::Node;
+
+impl Node {
+    /// Saves the heads, and starts no group commit for `timeout` or until [`Self::resume`]. The group
+    /// that is being written has no vote beyond those heads. Also returns the previous pause's pins.
+    pub fn pause(&mut self, timeout: Duration, now: Duration) -> (PauseReply, Pins) {
+        self.replica.start_pause();
+        self.pause_end = now + timeout;
+        (self.replica.build_pause_reply(), self.engine.checkpointer.pins.start_pause(now))
+    }
+
+    /// Ends `pause`. Returns whether it has lasted until now.
+    pub fn resume(&mut self, pause: PauseId, now: Duration) -> bool {
+        pause == self.replica.get_pause_id()
+            && (now < std::mem::take(&mut self.pause_end) || has_bug(Bug::CountTimedOutMember))
+    }
+
+    pub(crate) fn is_paused(&self, now: Duration) -> bool {
+        now < self.pause_end && !has_bug(Bug::VoteDuringPause)
+    }
+
+    /// Returns whether [`Self::take_pin`] can answer `request` later, whatever is folded meanwhile.
+    pub fn reserve_head(&mut self, request: HeadRequest) -> bool {
+        self.engine.reserve_head(request, &self.replica)
+    }
+
+    pub fn take_pin(&mut self, request: HeadRequest) -> Result<PinnedLog, &'static str> {
+        self.engine.take_pin(request, &self.replica)
+    }
+
+    /// See [`Pins::release_shard`].
+    pub fn release_pins(&mut self, shard: ShardId, ends_reservations: bool) -> Pins {
+        self.engine.checkpointer.pins.release_shard(&self.replica, shard, ends_reservations)
+    }
+
+    /// The driver calls it about once a second.
+    pub fn expire_pins(&mut self, now: Duration) -> Pins {
+        self.engine.checkpointer.pins.expire_pins(is_space_scarce(&self.outbox, &self.options), now)
+    }
+}

@@ -1,0 +1,230 @@
+//! Takes the points, while this node leads the controller.
+//!
+//! Two leaders at once only make each other's points fail, since a point builds on one that was
+//! complete before its own pause, and its keys are its own.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::time::{Duration, Instant, SystemTime};
+
+use futures_util::future::join_all;
+use pagegate_archive::{
+    Coverage, Manifest, PointId, PointSummary, ShardManifest, StoredManifest, Tier,
+};
+use pagegate_protocol::{NodeId, ShardId};
+use parking_lot::Mutex;
+use tokio::sync::watch;
+
+use super::archiver::CATCHING_UP;
+use super::maintenance::maintain_archive;
+use super::message::{
+    AssignedShard, Assignment, Message, PointResult, Response, ShardResult, UNEXPECTED_RESPONSE,
+};
+use super::options::ArchiveOptions;
+use super::pause::{Pause, pause_nodes};
+use crate::server::Server;
+
+const POLL_INTERVAL: Duration = Duration::from_millis(100);
+/// After a point that failed or is not consistent. It doubles up to the interval.
+const MIN_RETRY_DELAY: Duration = Duration::from_secs(1);
+/// An archiver ends by itself soon after its time budget, unless one large database meets a slow bucket.
+const ASSIGNMENT_TIMEOUT: Duration = Duration::from_secs(600);
+/// The work for a periodic point is spread over this share of the interval, up to the second.
+const PACED_SHARE: f64 = 0.4;
+const MAX_PACED_DURATION: Duration = Duration::from_secs(25);
+
+/// The shards whose chains are damaged, so that their next layer must hold every database.
+pub(super) type DamagedShards = Mutex<BTreeSet<ShardId>>;
+
+/// Never returns.
+pub(super) async fn lead_when_elected(server: &Arc<Server>) {
+    let Some(options) = &server.archive.options else { return std::future::pending().await };
+    let (damaged_shards, attempts) = (DamagedShards::default(), watch::Sender::new(()));
+    tokio::join!(
+        take_points(server, options, &damaged_shards, &attempts),
+        maintain_archive(server, options, &damaged_shards, attempts.subscribe()),
+    );
+}
+
+async fn take_points(
+    server: &Arc<Server>,
+    options: &ArchiveOptions,
+    damaged_shards: &DamagedShards,
+    attempts: &watch::Sender<()>,
+) {
+    let service = &server.archive;
+    let (mut due_time, mut retry_delay) = (Instant::now(), MIN_RETRY_DELAY);
+    loop {
+        // Either result leads to another check.
+        let _ = tokio::time::timeout(POLL_INTERVAL, service.point_request.notified()).await;
+        let requests = std::mem::take(&mut *service.point_requests.lock());
+        let start = Instant::now();
+        if !server.get_controller().is_leader() {
+            let reason = format!("node {} does not lead the controller", service.own_id);
+            requests.into_iter().for_each(|sender| drop(sender.send(Err(reason.clone()))));
+            service.report.lock().consistent_time = None;
+            continue;
+        }
+        service.report.lock().consistent_time.get_or_insert(start);
+        if requests.is_empty() && start < due_time {
+            continue;
+        }
+        let duration = match requests.is_empty() {
+            true => options.interval.mul_f64(PACED_SHARE).min(MAX_PACED_DURATION),
+            false => Duration::ZERO,
+        };
+        let result = take_point(server, options, duration, damaged_shards).await;
+        let problem = result.as_ref().map_or_else(|it| Some(it.clone()), |it| it.problem.clone());
+        let is_catching_up = result.as_ref().is_ok_and(|result| result.is_catching_up);
+        (due_time, retry_delay) = match problem {
+            None => (start + options.interval, MIN_RETRY_DELAY),
+            Some(_) if is_catching_up => (Instant::now(), MIN_RETRY_DELAY),
+            Some(_) => (Instant::now() + retry_delay, (2 * retry_delay).min(options.interval)),
+        };
+        record_point(server, start, result.is_ok(), problem);
+        requests.into_iter().for_each(|sender| drop(sender.send(result.clone())));
+        attempts.send_replace(());
+    }
+}
+
+fn record_point(server: &Server, start: Instant, is_complete: bool, problem: Option<String>) {
+    let mut report = server.archive.report.lock();
+    report.point_count += u64::from(is_complete);
+    report.point_duration = start.elapsed();
+    match &problem {
+        None => report.consistent_time = Some(start),
+        Some(problem) => {
+            report.failure_count += 1;
+            tracing::warn!(is_complete, problem, "the archive has no new consistent point");
+        }
+    }
+    report.point_problem = problem;
+}
+
+/// Takes the ages of the points from the bucket, since an earlier leader may have written them.
+fn record_ages(server: &Server, manifests: &[StoredManifest], now: SystemTime) {
+    let convert_time = |manifest: &StoredManifest| {
+        Instant::now().checked_sub(now.duration_since(manifest.completion_time).unwrap_or_default())
+    };
+    let mut report = server.archive.report.lock();
+    report.oldest_time = manifests.first().and_then(convert_time);
+    let is_consistent =
+        |it: &&StoredManifest| it.summary.is_consistent && it.summary.tier == Tier::Minute;
+    let newest_time = manifests.iter().rfind(is_consistent).and_then(convert_time);
+    report.consistent_time = report.consistent_time.into_iter().chain(newest_time).min();
+}
+
+async fn take_point(
+    server: &Arc<Server>,
+    options: &ArchiveOptions,
+    duration: Duration,
+    damaged_shards: &DamagedShards,
+) -> Result<PointResult, String> {
+    let (archive, probe_token) = (server.open_archive().await?, rand::random());
+    // No commit is paused for a bucket that is down or full.
+    let prepare = async {
+        let now = archive.write_probe(probe_token).await?;
+        let manifests = archive.list_manifests().await?;
+        record_ages(server, &manifests, now);
+        let sequence = manifests.last().map_or(0, |newest| newest.summary.id.sequence) + 1;
+        archive.read_parent(&manifests).await.map(|parent| (sequence, parent))
+    };
+    let (sequence, parent) = prepare.await.map_err(|error| error.to_string())?;
+    let point = PointId::new(sequence, rand::random());
+
+    let pause = pause_nodes(server).await;
+    let mut shards = build_parent_shards(&pause, parent.as_ref(), &damaged_shards.lock());
+    let parent = parent.map(|parent| parent.summary);
+    let calls = assign_shards(&pause, &shards).into_iter().map(|(node, shards)| async move {
+        let ids: Vec<_> = shards.iter().map(|assigned| assigned.shard).collect();
+        let message = Message::Archive(Assignment { point, probe_token, parent, duration, shards });
+        let results = match server.call_while_responsive(node, message, ASSIGNMENT_TIMEOUT).await {
+            Ok(Response::Archived(results)) if results.len() == ids.len() => Ok(results),
+            Ok(_) => Err(UNEXPECTED_RESPONSE.to_owned()),
+            Err(error) => Err(error.to_string()),
+        };
+        let results = results.unwrap_or_else(|reason| vec![ShardResult::Failed(reason); ids.len()]);
+        ids.into_iter().zip(results)
+    });
+    let mut results: BTreeMap<_, _> =
+        join_all(calls.collect::<Vec<_>>()).await.into_iter().flatten().collect();
+
+    let (mut problems, mut written_shards) = (Vec::new(), Vec::new());
+    for (id, shard) in pause.map.iter_shards().zip(&mut shards) {
+        shard.coverage = Coverage::Outdated;
+        let reason = match results.remove(&id) {
+            Some(ShardResult::Written { layer, coverage, reason }) => {
+                shard.layers.extend(layer);
+                shard.coverage = coverage;
+                written_shards.push(id);
+                reason
+            }
+            Some(ShardResult::Damaged(reason)) => {
+                damaged_shards.lock().insert(id);
+                Some(reason)
+            }
+            Some(ShardResult::Failed(reason)) => Some(reason),
+            None => Some("no recovered member has answered".to_owned()),
+        };
+        problems.extend(reason.map(|reason| (id, reason)));
+    }
+    let problem = problems.first().map(|(shard, reason)| {
+        format!(
+            "{} of {} shards are not consistent; shard {shard}: {reason}",
+            problems.len(),
+            shards.len()
+        )
+    });
+    if written_shards.is_empty() {
+        return Err(problem.expect("each shard has a problem"));
+    }
+    let is_consistent = shards.iter().all(|shard| shard.coverage == Coverage::Consistent);
+    let summary = PointSummary::new(point, pause.decision_time, options.interval, is_consistent);
+    let manifest = Manifest { summary, map: pause.map, shards };
+    archive.write_manifest(&manifest).await.map_err(|error| error.to_string())?;
+    // A chain that starts at this point is not the one that was found damaged.
+    damaged_shards.lock().retain(|id| {
+        manifest.shards[id.0 as usize].layers.first().is_some_and(|first| first.point != point)
+    });
+    let is_catching_up = problems.iter().any(|(_, reason)| reason == CATCHING_UP);
+    Ok(PointResult { summary, problem, is_catching_up })
+}
+
+/// Returns the chain on which each shard continues.
+fn build_parent_shards(
+    pause: &Pause,
+    parent: Option<&Manifest>,
+    damaged_shards: &BTreeSet<ShardId>,
+) -> Vec<ShardManifest> {
+    let build_shard = |id: ShardId| {
+        // The logs of two histories cannot be compared.
+        let parent = parent.filter(|parent| {
+            parent.shards.len() == pause.map.shards.len()
+                && parent.map.get_config(id).history == pause.map.get_config(id).history
+                && !damaged_shards.contains(&id)
+        });
+        let empty = || ShardManifest { layers: Vec::new(), coverage: Coverage::Outdated };
+        parent.map_or_else(empty, |parent| parent.shards[id.0 as usize].clone())
+    };
+    pause.map.iter_shards().map(build_shard).collect()
+}
+
+/// Gives each shard to a member that has answered the pause: the same one each time if possible,
+/// because that one knows the chain. The shards that are behind come first.
+fn assign_shards(pause: &Pause, parents: &[ShardManifest]) -> BTreeMap<NodeId, Vec<AssignedShard>> {
+    let mut assignments = BTreeMap::<_, Vec<_>>::new();
+    for (shard, parent) in pause.map.iter_shards().zip(parents) {
+        let (config, members) =
+            (*pause.map.get_config(shard), pause.round.get_members(shard).to_vec());
+        let mut candidates = config.members;
+        candidates.rotate_left(shard.0 as usize % config.members.len());
+        let has_answered = |node: &NodeId| members.iter().any(|member| member.node == *node);
+        let Some(node) = candidates.into_iter().find(has_answered) else { continue };
+        let last_point = parent.layers.last().map(|layer| layer.point);
+        let is_behind = parent.coverage == Coverage::Outdated;
+        let assigned = AssignedShard { shard, config, members, last_point, is_behind };
+        assignments.entry(node).or_default().push(assigned);
+    }
+    assignments.values_mut().for_each(|shards| shards.sort_by_key(|assigned| !assigned.is_behind));
+    assignments
+}
