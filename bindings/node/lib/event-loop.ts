@@ -54,6 +54,11 @@ export function dispatchEvents(memory: ArrayBuffer): void {
   }
 }
 
+/** Handles the stops that have occurred, ahead of their events. */
+export function pollStops(): void {
+  for (const listener of listeners) listener?.pollStop();
+}
+
 export function setBusy(listener: ProgressListener, isBusy: boolean): void {
   const count = busyCount + (isBusy ? 1 : -1);
   if (count === 0) keepAliveTimer.unref();

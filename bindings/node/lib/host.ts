@@ -4,6 +4,7 @@ import {
   checkArgumentCount,
   checkInteger,
   checkOptions,
+  checkRecord,
   checkString,
   MAX_TIMEOUT_MS,
 } from "./arguments.js";
@@ -16,8 +17,14 @@ import {
   translateError,
   UsageError,
 } from "./errors.js";
-import { dispatchEvents } from "./event-loop.js";
-import { connect, type NativeDatabase, type NativeHost, type NativeOpenOptions } from "./native.js";
+import { dispatchEvents, pollStops } from "./event-loop.js";
+import {
+  connect,
+  createInMemory,
+  type NativeDatabase,
+  type NativeHost,
+  type NativeOpenOptions,
+} from "./native.js";
 import {
   type AcquireOptions,
   convertEpoch,
@@ -90,7 +97,8 @@ export class Host extends EventEmitter<{ slowCall: [call: SlowCall] }> {
   #startedDrainCount = 0;
   #finishedDrainCount = 0;
 
-  private constructor(native: NativeHost) {
+  /** @internal */
+  protected constructor(native: NativeHost) {
     super();
     native.observeSlowCalls(createSlowCallListener(new WeakRef(this)));
     this.#native = native;
@@ -104,6 +112,21 @@ export class Host extends EventEmitter<{ slowCall: [call: SlowCall] }> {
     return new Host(
       await awaitNative(() => connect(checkString("configPath", configPath), dispatchEvents)),
     );
+  }
+
+  /**
+   * Starts a host with an empty store of its own in this process, for unit tests. `limits` has keys
+   * of the `[host]` table: `{ statement_timeout: "1s" }`.
+   */
+  static createInMemory(limits: Readonly<Record<string, string | number>> = {}): InMemoryHost {
+    checkArgumentCount("createInMemory()", arguments.length, 1);
+    const entries = Object.entries(checkRecord("limits", limits));
+    const lines = entries.map((entry) => entry.map((part) => JSON.stringify(part)).join(" = "));
+    try {
+      return new InMemoryHost(checkNativeResult(createInMemory(lines.join("\n"), dispatchEvents)));
+    } catch (error) {
+      throw translateError(error);
+    }
   }
 
   /**
@@ -352,5 +375,39 @@ export class Host extends EventEmitter<{ slowCall: [call: SlowCall] }> {
   getStatistics(): HostStatistics {
     checkArgumentCount("getStatistics()", arguments.length, 0);
     return this.#native.getStatistics();
+  }
+}
+
+/** It needs no program and no port, and runs the production code above the transport. */
+export class InMemoryHost extends Host {
+  readonly #native: NativeHost;
+
+  /** @internal */
+  constructor(native: NativeHost) {
+    super(native);
+    this.#native = native;
+  }
+
+  /** Keeps later commits from becoming durable. Opens and reads still work. */
+  pauseFlush(): void {
+    checkArgumentCount("pauseFlush()", arguments.length, 0);
+    this.#native.pauseFlush();
+  }
+
+  /** Ends the pause. The commits that it has held become durable. */
+  resumeFlush(): void {
+    checkArgumentCount("resumeFlush()", arguments.length, 0);
+    this.#native.resumeFlush();
+  }
+
+  /**
+   * Acts as a crash: every open database stops with `STOPPED_DURABILITY_TIMEOUT`, and the commits
+   * since `pauseFlush()` are lost. The pause ends, and the databases can be opened again.
+   */
+  loseUnflushed(): void {
+    checkArgumentCount("loseUnflushed()", arguments.length, 0);
+    if (isInsideSection()) throw new UsageError("loseUnflushed() cannot be called inside a body");
+    this.#native.loseUnflushed();
+    pollStops();
   }
 }

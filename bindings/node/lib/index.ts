@@ -10,7 +10,7 @@ export {
   StoppedError,
   UsageError,
 } from "./errors.js";
-export { type DeleteOptions, Host } from "./host.js";
+export { type DeleteOptions, Host, InMemoryHost } from "./host.js";
 export type { AcquireOptions, OpenOptions } from "./open-options.js";
 export {
   CLOSE_CODE_OVERFLOW,

@@ -84,6 +84,9 @@ export interface NativeHost {
   delete(name: string, epoch: bigint | undefined, timeoutMs: number | undefined): Promise<void>;
   import(path: string, name: string): Promise<void>;
   export(name: string, path: string): Promise<void>;
+  pauseFlush(): void;
+  resumeFlush(): void;
+  loseUnflushed(): void;
   getDurabilityTimeoutMs(): number;
   getOpenTimeoutMs(): number;
   getIdleTimeoutMs(): number;
@@ -95,6 +98,7 @@ export interface NativeHost {
 
 interface Addon {
   connect: (path: string, handleEvents: (events: ArrayBuffer) => void) => Promise<NativeHost>;
+  createInMemory: (limits: string, handleEvents: (events: ArrayBuffer) => void) => NativeHost;
   /** See `native/exports.rs`. */
   submit: (
     databaseId: number,
@@ -116,4 +120,4 @@ function loadAddon(): Addon {
   }
 }
 
-export const { connect, submit, getPlacementKey, selectHost } = loadAddon();
+export const { connect, createInMemory, submit, getPlacementKey, selectHost } = loadAddon();

@@ -10,13 +10,13 @@ use napi::{Env, Result};
 use napi_derive::napi;
 use pagegate::rusqlite::{self, Connection, ffi};
 use pagegate::{
-    ActivityMetric, ConnectionSetup, DatabaseInfo, Error, Host, HostConfig, Migrations,
-    OpenOptions, OpenSettings, Prefetch, StopReason,
+    ActivityMetric, ConnectionSetup, DatabaseInfo, Error, Host, HostConfig, InMemoryHost,
+    Migrations, OpenOptions, OpenSettings, Prefetch, StopReason,
 };
 use tokio::sync::watch;
 
 use crate::database::{NativeDatabase, NativeRoom};
-use crate::error::{CodedError, spawn_promise};
+use crate::error::{CodedError, convert_error, spawn_promise};
 use crate::notifier::{Events, Notifier};
 use crate::slow_calls::{SlowCallEvent, create_observer};
 
@@ -33,6 +33,7 @@ type Pragmas = Vec<(String, String)>;
 #[napi]
 pub struct NativeHost {
     host: Host,
+    in_memory_host: Option<InMemoryHost>,
     notifier: Arc<Notifier>,
     config: HostConfig,
     /// Each value ends the opens and prefetches that began before it.
@@ -102,6 +103,20 @@ pub fn connect<'env>(
     spawn_promise(env, future, |(host, config)| NativeHost::new(host, config, notifier))
 }
 
+/// `limits` is the text of a `[host]` table.
+#[napi]
+pub fn create_in_memory(
+    limits: String,
+    handle_events: Function<'_, Events, ()>,
+) -> Result<NativeHost, &'static str> {
+    let notifier =
+        Notifier::new(handle_events).map_err(|error| CodedError::new("INTERNAL", error))?;
+    let config = HostConfig::from_table(&limits).map_err(convert_error)?;
+    let host = Host::create_in_memory_with(config.clone()).map_err(convert_error)?;
+    let native = NativeHost::new(Host::clone(&host), config, notifier);
+    Ok(NativeHost { in_memory_host: Some(host), ..native })
+}
+
 /// Refuses an unknown name, which SQLite would ignore.
 fn apply_pragmas(connection: &Connection, pragmas: &Pragmas) -> rusqlite::Result<()> {
     let mut known_names = Vec::new();
@@ -142,7 +157,7 @@ fn convert_epoch(epoch: Option<BigInt>) -> Option<u64> {
 impl NativeHost {
     fn new(host: Host, config: HostConfig, notifier: Arc<Notifier>) -> Self {
         let (revocations, setups) = Default::default();
-        Self { host, notifier, config, revocations, setups }
+        Self { host, in_memory_host: None, notifier, config, revocations, setups }
     }
 
     fn build_settings(&self, options: NativeOpenOptions) -> OpenSettings {
@@ -292,6 +307,21 @@ impl NativeHost {
     ) -> Result<PromiseRaw<'env, ()>> {
         let host = self.host.clone();
         spawn_promise(env, async move { host.export(&name, path).await }, drop)
+    }
+
+    #[napi]
+    pub fn pause_flush(&self) {
+        self.in_memory_host.iter().for_each(InMemoryHost::pause_flush);
+    }
+
+    #[napi]
+    pub fn resume_flush(&self) {
+        self.in_memory_host.iter().for_each(InMemoryHost::resume_flush);
+    }
+
+    #[napi]
+    pub fn lose_unflushed(&self) {
+        self.in_memory_host.iter().for_each(InMemoryHost::lose_unflushed);
     }
 
     #[napi]

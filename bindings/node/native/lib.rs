@@ -21,7 +21,7 @@ mod statement_cache;
 mod words;
 
 pub use exports::export_functions;
-pub use host::connect;
+pub use host::{connect, create_in_memory};
 use napi::bindgen_prelude::create_custom_tokio_runtime;
 use napi_derive::module_init;
 pub use placement::{get_placement_key, select_host};

@@ -51,6 +51,8 @@ test("every function refuses an extra argument", async () => {
     drain: [0],
     getStatistics: [],
   });
+  const memoryArguments = { pauseFlush: [], resumeFlush: [], loseUnflushed: [] };
+  await checkMethods(pagegate.Host.createInMemory(), memoryArguments);
   const databaseArguments = {
     getTimeline: [],
     prepare: [INSERT],
@@ -91,6 +93,7 @@ test("every function refuses an extra argument", async () => {
   const others: [object, string, ...unknown[]][] = [
     [db.batch([]), "durable"],
     [pagegate.Host, "connect", cluster.configPath],
+    [pagegate.Host, "createInMemory", {}],
     [pagegate, "getPlacementKey", name],
     [pagegate, "selectHost", name, 1],
   ];

@@ -148,6 +148,13 @@ impl HostConfig {
         Ok(config)
     }
 
+    /// Returns the limits of `table`, which is the text of a `[host]` table, without a cluster.
+    #[doc(hidden)]
+    pub fn from_table(table: &str) -> Result<Self, Error> {
+        let describe = |error: toml::de::Error| format!("invalid limits: {}", error.message());
+        toml::from_str(table).map_err(describe).map_err(Error::Config)
+    }
+
     /// Returns the nodes and credentials of `cluster.toml`.
     #[doc(hidden)]
     pub fn get_cluster(&self) -> Result<&ClusterConfig, Error> {

@@ -12,13 +12,13 @@ use pagegate_replication::client::OpenMode;
 use pagegate_replication::database_copy::{DatabaseCopy, TransferError};
 use pagegate_replication::export::{HeadSearch, MAX_ABANDONMENT_DELAY, SearchStep};
 use pagegate_replication::page_copy::PageStorage;
-use pagegate_transport::RpcClient;
 use tokio::time::timeout;
 
 use crate::error::Error;
 use crate::flusher_thread::build_open_request;
 use crate::query::query_database;
 use crate::store_client::StoreClient;
+use crate::store_connector::StoreConnection;
 
 /// How long the first replica may be silent before the export asks the quorum again, if that is
 /// at most half of `open_timeout`. It doubles with each attempt.
@@ -159,7 +159,7 @@ async fn pull_log<T: DownloadTarget>(
 
 /// A request for a whole log, on a connection of its own. The node sends as fast as that is read.
 struct Pull {
-    client: RpcClient,
+    client: StoreConnection,
     assembler: TransferAssembler,
     silence_timeout: Duration,
 }
@@ -175,8 +175,7 @@ impl Pull {
             .cluster
             .resolve_node(node)
             .ok_or_else(|| io::Error::other("it was removed from the cluster"))?;
-        let connection =
-            timeout(silence_timeout, RpcClient::connect(&store.connector, &node)).await?;
+        let connection = timeout(silence_timeout, store.connector.connect(&node)).await?;
         let mut client = connection.map_err(io::Error::other)?;
         let request =
             Request::Pull { database: name.to_id(), token: 1, request: PullRequest::default() };

@@ -17,6 +17,7 @@ use crate::error::Error;
 use crate::flusher_thread::build_open_request;
 use crate::generation::{Access, GenerationContext, GenerationState, LocalGeneration};
 use crate::handover::{Prefetch, Prefetches};
+use crate::memory_store::MemoryStore;
 use crate::page_pacer::PagePacer;
 use crate::query::query_latest_state;
 use crate::registry::Registry;
@@ -37,7 +38,28 @@ impl Host {
     /// Starts the host's threads, and fetches the cluster map from the first node that answers.
     pub async fn connect(config: HostConfig) -> Result<Self, Error> {
         config.validate().map_err(Error::Config)?;
-        let store = Arc::new(StoreClient::start(config)?);
+        let host = Self::start(StoreClient::start(config)?)?;
+        host.context.store.fetch_map().await?;
+        Ok(host)
+    }
+
+    /// Starts a host whose store is in this process.
+    pub fn create_in_memory(config: HostConfig) -> Result<(Self, Arc<MemoryStore>), Error> {
+        config.validate().map_err(Error::Config)?;
+        let store = MemoryStore::new();
+        Ok((Self::start(StoreClient::start_in_memory(config, &store)?)?, store))
+    }
+
+    /// Stops every generation, and drops what `store`, which is this host's, has not stored of them.
+    pub fn lose_unflushed(&self, store: &MemoryStore) {
+        let generations = self.context.registry.list_generations(None);
+        store.drop_requests(generations.iter().map(|generation| generation.get_generation()));
+        generations.iter().for_each(|generation| generation.stop(StopReason::DurabilityTimeout));
+        store.resume_flush();
+    }
+
+    fn start(store: StoreClient) -> Result<Self, Error> {
+        let store = Arc::new(store);
         let StoreClient { config, runtime, .. } = &*store;
         let local_files = LocalFiles::create(
             config.cache_directory.as_deref(),
@@ -45,7 +67,6 @@ impl Host {
         )?;
         local_files.add_patch_memory((config.page_cache_mib << 20) / 8);
         let memory = Arc::new(MemoryBudget::new((config.page_cache_mib << 20) / PAGE_SIZE));
-        store.fetch_map().await?;
         let prefetch_pacer = PagePacer::new(config.prefetch_mib_per_s).map(Arc::new);
         let context = GenerationContext {
             registry: Registry::new(),

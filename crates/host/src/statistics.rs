@@ -11,6 +11,7 @@ use crate::error::Error;
 use crate::host::Host;
 use crate::metrics::SlowCallObserver;
 use crate::store_client::StoreClient;
+use crate::store_connector::StoreConnector;
 
 /// A snapshot of a host's resource use.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -117,7 +118,9 @@ impl Host {
         }
         let map_version = cluster.get_map().version as f64;
         exposition.add_gauge("map_version", "The version of the cluster map", map_version);
-        exposition.add_certificate_expiry(connector.get_expiry());
+        if let StoreConnector::Network(connector) = connector {
+            exposition.add_certificate_expiry(connector.get_expiry());
+        }
         exposition.render_text()
     }
 

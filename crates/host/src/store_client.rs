@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use pagegate_protocol::{ClusterMap, PAGE_SIZE, REPLICA_COUNT, Reply, Request, Role};
 use pagegate_replication::client::ClientOptions;
-use pagegate_transport::{ConnectError, Connector, RpcClient};
+use pagegate_transport::ConnectError;
 use rand::seq::IteratorRandom;
 use tokio::sync::{Semaphore, SemaphorePermit};
 use tokio::task::JoinSet;
@@ -16,8 +16,10 @@ use crate::config::HostConfig;
 use crate::error::Error;
 use crate::flusher_thread::{ClusterView, FlusherConfig, FlusherThread, spawn_flusher_thread};
 use crate::fork::ProcessMarker;
+use crate::memory_store::MemoryStore;
 use crate::metrics::HostMetrics;
 use crate::runtime::BackgroundRuntime;
+use crate::store_connector::StoreConnector;
 
 /// How long `Host::connect` waits for the first node to accept its credential and send its map.
 const PROBE_TIMEOUT: Duration = Duration::from_secs(2);
@@ -38,7 +40,7 @@ const BACKLOG_MIB_PER_TRANSFER: usize = 16;
 pub(crate) struct StoreClient {
     pub config: HostConfig,
     pub cluster: Arc<ClusterView>,
-    pub connector: Connector,
+    pub connector: StoreConnector,
     pub backlog: Arc<HostBacklog>,
     pub metrics: Arc<HostMetrics>,
     pub process: ProcessMarker,
@@ -57,6 +59,23 @@ impl StoreClient {
             .map_err(|error| Error::Config(error.to_string()))?;
         let connector =
             cluster.load_connector(Role::Host).map_err(|error| Error::Config(error.to_string()))?;
+        let client = Self::start_threads(config, map, StoreConnector::Network(connector.clone()))?;
+        client.runtime.handle.spawn(connector.monitor_expiry());
+        Ok(client)
+    }
+
+    pub fn start_in_memory(config: HostConfig, store: &Arc<MemoryStore>) -> Result<Self, Error> {
+        let connector = StoreConnector::Memory(store.clone());
+        let client = Self::start_threads(config, store.get_map().clone(), connector)?;
+        client.runtime.handle.spawn(MemoryStore::tick_periodically(Arc::downgrade(store)));
+        Ok(client)
+    }
+
+    fn start_threads(
+        config: HostConfig,
+        map: ClusterMap,
+        connector: StoreConnector,
+    ) -> Result<Self, Error> {
         let describe = |cause| Error::Io { operation: "start a thread".into(), cause };
         let mut client = Self {
             cluster: Arc::new(ClusterView::new(map)),
@@ -84,7 +103,6 @@ impl StoreClient {
         }
         client.runtime.handle.spawn(sweep_links_periodically(client.flushers.clone()));
         client.runtime.handle.spawn(poll_map_periodically(client.flushers[0].clone()));
-        client.runtime.handle.spawn(client.connector.clone().monitor_expiry());
         Ok(client)
     }
 
@@ -97,7 +115,7 @@ impl StoreClient {
         for node in nodes {
             let (node, connector) = (node.clone(), connector.clone());
             let request_map = async move {
-                let mut client = RpcClient::connect(&connector, &node).await?;
+                let mut client = connector.connect(&node).await?;
                 let is_sent = client.send(&Request::GetMap { known_version: 0 }).await.is_ok();
                 Ok::<_, ConnectError>(if is_sent { client.receive().await.ok() } else { None })
             };

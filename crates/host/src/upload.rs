@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Instant;
 
-use pagegate_protocol::{DatabaseName, LogState, PAGE_SIZE, patch};
+use pagegate_protocol::{DatabaseName, LogState, PAGE_SIZE, WakeTime, patch};
 use pagegate_replication::client::{
     OpenMode, REPLACEMENT_LEASE, StopReason, compute_commit_charge,
 };
@@ -32,6 +32,9 @@ pub trait Image: Send + Sync + 'static {
     /// Fills `buffer` from `offset`, on a thread that may block. It fails if the file has changed
     /// since its first read.
     fn read_exact_at(&self, buffer: &mut [u8], offset: u64) -> Result<(), Error>;
+
+    /// Reads the wake time from the file's tables, on a thread that may block.
+    fn read_wake_time(&self) -> Result<Option<WakeTime>, Error>;
 }
 
 /// What an upload does to an existing database.
@@ -139,6 +142,8 @@ impl Upload {
     /// Leaves the pages in the local files, so that the first open on this host fetches nothing.
     async fn send_image(&mut self, image: Arc<dyn Image>) -> Result<(), Error> {
         let (store, file_size) = (&self.store, image.get_size());
+        let source = image.clone();
+        let wake_time = store.runtime.run_blocking(move || source.read_wake_time()).await?;
         let (mut local, mut offset) = (LocalPages::new(self.local_files.clone()), 0);
         loop {
             let (image, length) = (image.clone(), (file_size - offset).min(PART_BYTES as u64));
@@ -151,7 +156,9 @@ impl Upload {
             store.transferred_bytes.fetch_add(length, Relaxed);
             offset += length;
             if offset == file_size {
-                self.writer.commit(&mut patches, file_size, CallTiming::start_call());
+                // The commit of an upload clears the earlier wake time by itself.
+                let timing = CallTiming::start_call().with_wake_time_change(wake_time.map(Some));
+                self.writer.commit(&mut patches, file_size, timing);
                 break;
             }
             self.writer.add_chunk(patches);

@@ -32,6 +32,7 @@ mod handler;
 mod host;
 mod job;
 mod lease;
+mod memory_host;
 mod migrations;
 mod open_options;
 mod pool;
@@ -52,6 +53,7 @@ pub use gate::{GateMessage, OutputGate, OutputReceiver, PushError};
 pub use gated::Gated;
 pub use handler::{HandlerError, HandlerResult, Mailbox, SendError};
 pub use host::Host;
+pub use memory_host::InMemoryHost;
 pub use migrations::Migrations;
 pub use open_options::{OpenOptions, OpenSettings};
 pub use pagegate_host::{

@@ -72,6 +72,16 @@ impl Link {
         Self { queue, activity, task }
     }
 
+    /// Starts a link whose peer is `handle_frame`, which runs on the current tokio runtime.
+    pub fn spawn_in_process(
+        queue_limit_bytes: usize,
+        handle_frame: impl FnMut(Bytes) + Send + 'static,
+    ) -> Self {
+        let queue = SendQueue::new(queue_limit_bytes);
+        let task = tokio::spawn(queue.clone().pass_frames(handle_frame));
+        Self { queue, activity: SharedActivity::default(), task }
+    }
+
     /// Queues `messages` as [`SendQueue::push`] does. Sends during the first connection attempt
     /// are queued; sends while the link is down are dropped.
     pub fn send(&self, messages: &[u8]) -> bool {

@@ -5,6 +5,7 @@ use std::io;
 use std::pin::pin;
 use std::sync::{Arc, OnceLock};
 
+use bytes::Bytes;
 use parking_lot::Mutex;
 use tokio::runtime::Handle;
 use tokio::sync::Notify;
@@ -132,6 +133,16 @@ impl SendQueue {
                 }
             }
             writer.write_frame(&[]).await?;
+        }
+    }
+
+    /// Passes each frame to `handle_frame`, until the queue is closed and empty.
+    pub(crate) async fn pass_frames(self, mut handle_frame: impl FnMut(Bytes)) {
+        while let Some(frame) = self.pop_frame().await {
+            let mut bytes = Vec::with_capacity(frame.len());
+            frame.iter_slices().for_each(|slice| bytes.extend_from_slice(&slice));
+            self.0.state.lock().release(frame);
+            handle_frame(bytes.into());
         }
     }
 

@@ -4,16 +4,16 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use pagegate_replication::client::ClientOptions;
-use pagegate_transport::Connector;
 
 use super::cluster::ClusterView;
 use crate::backlog::HostBacklog;
 use crate::metrics::HostMetrics;
+use crate::store_connector::StoreConnector;
 
 #[derive(Clone)]
 pub(crate) struct FlusherConfig {
     pub cluster: Arc<ClusterView>,
-    pub connector: Connector,
+    pub connector: StoreConnector,
     /// Runs the bulk connections, so that no commit waits while pages are decrypted and decoded.
     /// It also encrypts and writes large frames.
     pub bulk_runtime: tokio::runtime::Handle,

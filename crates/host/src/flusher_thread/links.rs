@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use pagegate_protocol::{ClusterMap, NodeId, Reply, Request, codec, compact};
-use pagegate_transport::{ConnectError, Connector, FrameBuffer, Link, LinkEvent};
+use pagegate_transport::{ConnectError, FrameBuffer, Link, LinkEvent};
 use rand::seq::IteratorRandom;
 use rustc_hash::FxHashMap;
 use tokio::runtime::Handle;
@@ -15,6 +15,7 @@ use tokio::sync::mpsc;
 
 use super::{ClusterView, FlusherConfig};
 use crate::backlog::HostBacklog;
+use crate::store_connector::StoreConnector;
 
 /// A frame of this size is queued without waiting for the end of the flusher thread's iteration.
 const MAX_FRAME_BYTES: usize = 128 << 10;
@@ -53,7 +54,7 @@ impl NodeEvent {
 
 pub(super) struct Links {
     cluster: Arc<ClusterView>,
-    connector: Connector,
+    connector: StoreConnector,
     bulk_runtime: Handle,
     budget: QueueBudget,
     queue_limit_bytes: usize,
@@ -195,10 +196,12 @@ impl Links {
                         let events = self.events.clone();
                         let on_event =
                             move |event| drop(events.send(NodeEvent::new(node, is_bulk, event)));
-                        let connector = self.connector.clone();
                         let _context = is_bulk.then(|| self.bulk_runtime.enter());
-                        let link =
-                            Link::spawn(connector, info.clone(), self.queue_limit_bytes, on_event);
+                        let link = self.connector.spawn_link(
+                            info.clone(),
+                            self.queue_limit_bytes,
+                            on_event,
+                        );
                         link.offload_writes(self.bulk_runtime.clone());
                         let (frame, waiting_frames) = Default::default();
                         Channel { link, frame, waiting_frames, error: None, unanswered_since: None }

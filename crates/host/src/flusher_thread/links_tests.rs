@@ -3,6 +3,7 @@ use std::net::TcpListener;
 
 use pagegate_protocol::{DatabaseId, NodeInfo, Role};
 use pagegate_replication::client::ClientOptions;
+use pagegate_transport::Connector;
 use pagegate_transport::credentials::{Authority, Credential};
 
 use super::*;
@@ -25,7 +26,9 @@ fn create_links() -> (Links, mpsc::UnboundedReceiver<NodeEvent>, TcpListener) {
     let map = ClusterMap::from_seeds((0..NODE_COUNT).map(build_node).collect(), 1).unwrap();
     let config = FlusherConfig {
         cluster: Arc::new(ClusterView::new(map)),
-        connector: Connector::new(&Credential::load(&ca_path, &path, Role::Host).unwrap()).unwrap(),
+        connector: StoreConnector::Network(
+            Connector::new(&Credential::load(&ca_path, &path, Role::Host).unwrap()).unwrap(),
+        ),
         bulk_runtime: Handle::current(),
         backlog: HostBacklog::new(1 << 20, 1 << 20),
         metrics: Arc::new(HostMetrics::new(std::time::Duration::MAX)),

@@ -209,10 +209,12 @@ impl Worker {
         match command {
             Command::Commit { session, file_size, patches, timing } => {
                 client.commit(session, &patch_bytes[patches], file_size, now);
+                timing.get_wake_time_change().inspect(|time| client.set_wake_time(session, *time));
                 output.sample_commit(session, timing);
             }
             Command::LargeCommit { session, file_size, patches, timing } => {
                 client.commit(session, patches, file_size, now);
+                timing.get_wake_time_change().inspect(|time| client.set_wake_time(session, *time));
                 output.sample_commit(session, timing);
             }
             Command::Chunk { session, patches } => client.add_chunk(session, patches, now),

@@ -5,10 +5,11 @@ use std::fs;
 use std::io::ErrorKind;
 use std::os::unix::fs::{FileExt, MetadataExt, PermissionsExt};
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
 use pagegate_host::Image;
-use pagegate_protocol::MAX_FILE_SIZE;
+use pagegate_protocol::{MAX_FILE_SIZE, WakeTime};
 use rusqlite::{Connection, OpenFlags};
 use tempfile::TempDir;
 
@@ -18,7 +19,7 @@ use super::image_file::ImageFile;
 use super::integrity::{find_damage, is_corruption};
 use super::{RECOVERY_SUFFIXES, append_suffix};
 use crate::Error;
-use pagegate_vfs::{FORMAT_VERSION_RANGE, MAGIC, SqliteHeader};
+use pagegate_vfs::{FORMAT_VERSION_RANGE, MAGIC, SqliteHeader, read_wake_time};
 
 const MIN_PAGE_SIZE: usize = 512;
 const WAL_FORMAT_VERSION: u8 = 2;
@@ -115,6 +116,18 @@ impl Image for SourceFile {
         self.access_file(|file| {
             let image = ImageFile { file, size: self.size };
             image.read_exact_at(buffer, offset).map_err(Error::wrap_io("read", &self.path))
+        })
+    }
+
+    fn read_wake_time(&self) -> Result<Option<WakeTime>, Error> {
+        let read_time = |file| {
+            let connection = Arc::new(ImageFile { file, size: self.size }).open_connection()?;
+            // A schema that needs the application's functions is then no error.
+            connection.execute_batch("PRAGMA writable_schema = ON")?;
+            read_wake_time(&connection)
+        };
+        self.access_file(|file| {
+            read_time(file).map_err(|error| Error::from_file_reason(&self.path, error))
         })
     }
 }

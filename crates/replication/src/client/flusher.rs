@@ -14,7 +14,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use pagegate_protocol::{
-    Ack, Generation, NodeId, Position, Record, RecordKind, Request, SLOT_COUNT, SessionId,
+    Ack, Generation, NodeId, Position, Record, RecordKind, Request, SLOT_COUNT, SessionId, WakeTime,
 };
 
 use super::credit::TrafficClass;
@@ -179,6 +179,11 @@ impl Flusher {
         }
     }
 
+    /// Makes the commit that was just added state the wake time.
+    pub fn set_wake_time(&mut self, time: Option<WakeTime>) {
+        self.unsealed.set_wake_time(time);
+    }
+
     /// Adds the leading patches of the next commit.
     pub fn add_chunk(&mut self, patches: Vec<u8>, now: Duration) {
         assert!(self.phase == Phase::Running, "a chunk follows the close of its generation");
@@ -317,7 +322,7 @@ impl Flusher {
             self.phase = Phase::Closed(record.get_position());
             return (record, 0);
         }
-        let (kind, Batch { patches, file_size, commit_count, charge }) =
+        let (kind, Batch { patches, file_size, commit_count, charge, .. }) =
             self.unsealed.take_record(chunk_bytes);
         let sequence = sequence + commit_count as u64;
         debug_assert!(sequence == self.committed_sequence || !self.unsealed.is_empty());

@@ -23,7 +23,9 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
-use pagegate_protocol::{Ack, ClusterMap, NodeId, Position, Reply, Request, SessionId, cpu_cache};
+use pagegate_protocol::{
+    Ack, ClusterMap, NodeId, Position, Reply, Request, SessionId, WakeTime, cpu_cache,
+};
 
 use self::connections::ConnectionIndex;
 pub use self::earlier_epochs::EarlierConfigs;
@@ -204,6 +206,12 @@ impl Client {
         if !std::mem::replace(&mut session.is_dirty, true) {
             self.dirty.push(id);
         }
+    }
+
+    /// Makes the commit that was just buffered state the database's wake time.
+    pub fn set_wake_time(&mut self, id: SessionId, time: Option<WakeTime>) {
+        let Some(session) = self.sessions.get_mut(&id) else { return };
+        session.get_flusher_mut().expect("a commit follows Event::Opened").set_wake_time(time);
     }
 
     /// Buffers the leading patches of an open session's next commit, so that a commit of any size

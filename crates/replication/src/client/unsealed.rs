@@ -7,7 +7,7 @@ use std::collections::VecDeque;
 
 use bytes::Bytes;
 use pagegate_protocol::cpu_cache::AddressRange;
-use pagegate_protocol::{RecordKind, count_pages, patch};
+use pagegate_protocol::{RecordKind, WakeTime, count_pages, patch};
 
 use super::{COMMIT_OVERHEAD_BYTES, compute_commit_charge};
 use crate::instrumentation::count_branch;
@@ -26,6 +26,8 @@ pub(super) struct Batch {
     pub file_size: u64,
     pub commit_count: usize,
     pub charge: usize,
+    /// The wake time after its last commit, if that may differ from the one before it.
+    wake_time: Option<Option<WakeTime>>,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
@@ -38,6 +40,9 @@ pub(super) struct UnsealedCommits {
     charge: usize,
     /// `commit_count` and the length of `patches` after the last merge.
     merged: (usize, usize),
+    /// The last wake time that this generation has stated, and whether `patches` has its commit.
+    wake_time: Option<Option<WakeTime>>,
+    has_wake_time: bool,
 }
 
 impl UnsealedCommits {
@@ -61,7 +66,20 @@ impl UnsealedCommits {
             self.closed.push_back(earlier);
         }
         let charge = compute_commit_charge(patches.len());
-        self.closed.push_back(Batch { patches, file_size, commit_count, charge });
+        self.closed.push_back(Batch { patches, file_size, commit_count, charge, wake_time: None });
+    }
+
+    /// Makes the batch of the last commit state `time`, unless an earlier one has stated it last.
+    pub fn set_wake_time(&mut self, time: Option<WakeTime>) {
+        if self.wake_time.replace(time) == Some(time) {
+            return;
+        }
+        count_branch("flusher: wake time changed");
+        if self.commit_count > 0 {
+            self.has_wake_time = true;
+        } else {
+            self.closed.back_mut().expect("the commit is not sealed yet").wake_time = Some(time);
+        }
     }
 
     /// Adds a commit. Returns the backlog bytes that a merge released.
@@ -92,7 +110,10 @@ impl UnsealedCommits {
     /// Removes the contents of the next record: the oldest batch, or about `chunk_bytes` of it.
     pub fn take_record(&mut self, chunk_bytes: usize) -> (RecordKind, Batch) {
         let mut batch = self.closed.pop_front().unwrap_or_else(|| self.take_batch());
-        let kind = if batch.commit_count == 0 { RecordKind::Chunk } else { RecordKind::Batch };
+        let kind = match batch.commit_count {
+            0 => RecordKind::Chunk,
+            _ => batch.wake_time.map_or(RecordKind::Batch, RecordKind::WakeBatch),
+        };
         if batch.patches.len() <= chunk_bytes {
             return (kind, batch);
         }
@@ -106,7 +127,13 @@ impl UnsealedCommits {
         count_branch("flusher: chunk sealed");
         // The chunks share one allocation, so the last record carries the whole charge.
         let patches = batch.patches.split_to(length);
-        let chunk = Batch { patches, file_size: batch.file_size, commit_count: 0, charge: 0 };
+        let chunk = Batch {
+            patches,
+            file_size: batch.file_size,
+            commit_count: 0,
+            charge: 0,
+            wake_time: None,
+        };
         self.closed.push_front(batch);
         (RecordKind::Chunk, chunk)
     }
@@ -125,6 +152,7 @@ impl UnsealedCommits {
             file_size: self.file_size,
             commit_count: std::mem::take(&mut self.commit_count),
             charge: std::mem::take(&mut self.charge),
+            wake_time: self.wake_time.filter(|_| std::mem::take(&mut self.has_wake_time)),
         }
     }
 }
