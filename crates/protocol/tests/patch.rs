@@ -105,6 +105,43 @@ proptest! {
     }
 
     #[test]
+    fn a_compressed_page_merges_and_stays_compressed(edits in generate_edits(), period in 1..200usize) {
+        let noise = build_noise(1);
+        let page: Page = std::array::from_fn(|offset| noise[offset % period] | 1);
+        let mut list = Vec::new();
+        patch::encode_compressed_page(7, &page, &mut list);
+        prop_assert!(list.len() < 400, "{} bytes", list.len());
+        prop_assert_eq!(apply_list(noise, &list), page);
+        let mut replaced = Vec::new();
+        patch::iter_patches(&list).for_each(|old| patch::replace_copies(old, &page, &mut replaced));
+        prop_assert_eq!(apply_list(noise, &replaced), page);
+
+        let edited = apply_edits(page, &edits);
+        patch::encode_difference(7, Some(&page), &edited, &mut list);
+        let (merged, mut expected) = (patch::merge_list(&list, 8), Vec::new());
+        patch::encode_compressed_page(7, &edited, &mut expected);
+        prop_assert!(patch::is_valid(&list) && patch::is_valid(&merged));
+        prop_assert_eq!(patch::build_page(patch::iter_patches(&merged)), Some(edited));
+        prop_assert!(merged == expected && merged.len() <= PAGE_SIZE + 48);
+    }
+
+    #[test]
+    fn a_damaged_compressed_page_is_refused_or_fails_its_checksum(
+        offset in any::<prop::sample::Index>(),
+        difference in 1..=255u8,
+    ) {
+        let page: Page = std::array::from_fn(|offset| (offset % 37 + offset / 500) as u8 | 1);
+        let mut list = Vec::new();
+        patch::encode_compressed_page(7, &page, &mut list);
+        let offset = offset.index(list.len());
+        list[offset] ^= difference;
+        let built = patch::build_page(patch::iter_patches(&list));
+        prop_assert!(built.is_none_or(|built| built == page));
+        // A block that ends early is malformed, although its length field fits.
+        prop_assert!(!patch::is_valid(&[7 << 3 | 5, 0, 0, 0, 0, 2, 0x10, difference]));
+    }
+
+    #[test]
     fn a_patch_is_never_much_longer_than_its_page(edits in generate_edits(), stride in 1..6usize) {
         let mut page = apply_edits(ZERO_PAGE, &edits);
         page.iter_mut().step_by(stride).for_each(|byte| *byte |= 1);

@@ -14,6 +14,9 @@
 //! CRC-32C of the resulting page. Every page of a file, a hole included, begins with a reset patch
 //! each time the file grows over it, so a page without one is known to be lost.
 //!
+//! A reset patch has no copies. With both flags it is *compressed*: its rest is the page as one LZ4
+//! block.
+//!
 //! Patches can be merged without their base. A merged patch writes every byte that one of its parts
 //! writes, so if it has no copies it also applies to each version between its base and its result.
 //! [`replace_copies`] gives any patch that property.
@@ -25,7 +28,7 @@ mod writer;
 
 use self::mask::ByteMask;
 pub use self::merge::{merge_list, merge_page_patches, replace_copies};
-use self::writer::{Header, MAX_JOINED_GAP, write_patch};
+use self::writer::{Header, MAX_JOINED_GAP, write_compressed_page, write_patch};
 use crate::{MAX_FILE_SIZE, PAGE_SIZE, Page, compute_checksum};
 
 /// A page of zeros.
@@ -59,6 +62,7 @@ pub struct Patch<'a> {
     /// Whether the patch reads its base, and so applies to no other version of the page.
     pub has_copies: bool,
     pub checksum: u32,
+    is_compressed: bool,
     operations: &'a [u8],
     /// The whole encoded patch.
     pub encoded: &'a [u8],
@@ -77,7 +81,8 @@ impl<'a> Patch<'a> {
             page_index: (header >> 3) as u32,
             is_reset: header & 1 != 0,
             is_hot: header & 2 != 0,
-            has_copies: header & 4 != 0,
+            has_copies: header & 5 == 4,
+            is_compressed: header & 5 == 5,
             checksum,
             operations,
             encoded: &start[..start.len() - input.len()],
@@ -92,7 +97,7 @@ impl<'a> Patch<'a> {
         for _ in 0..copy_count {
             let offset = end + read_varint(&mut input)?;
             let (length, source) = (read_varint(&mut input)?, read_varint(&mut input)?);
-            if offset.max(source) + length > PAGE_SIZE || self.is_reset {
+            if offset.max(source) + length > PAGE_SIZE {
                 return None;
             }
             visit(CopyOperation { offset, length, source });
@@ -101,10 +106,28 @@ impl<'a> Patch<'a> {
         Some(input)
     }
 
+    /// Writes the page of a compressed patch to `page`. Returns false if the block is malformed.
+    fn decompress(&self, page: &mut Page) -> bool {
+        lz4_flex::block::decompress_into(self.operations, page)
+            .is_ok_and(|length| length == PAGE_SIZE)
+    }
+
+    #[inline]
+    fn is_valid(&self) -> bool {
+        if self.is_compressed {
+            return self.decompress(&mut [0; PAGE_SIZE]);
+        }
+        self.visit_copies(|_| {}).and_then(|ranges| visit_ranges(ranges, |_, _| {})).is_some()
+    }
+
     /// Turns the base `page` into the result. The caller compares [`Self::checksum`].
     pub fn apply(&self, page: &mut Page) {
         if self.is_reset {
             page.fill(0);
+        }
+        if self.is_compressed {
+            self.decompress(page);
+            return;
         }
         let mut ranges = self.operations;
         if self.has_copies {
@@ -140,8 +163,7 @@ pub fn iter_patches(mut list: &[u8]) -> impl Iterator<Item = Patch<'_>> {
 /// Returns whether all of `list` is well formed.
 pub fn is_valid(mut list: &[u8]) -> bool {
     while !list.is_empty() {
-        let ranges = Patch::parse(&mut list).and_then(|patch| patch.visit_copies(|_| {}));
-        if ranges.and_then(|ranges| visit_ranges(ranges, |_, _| {})).is_none() {
+        if !Patch::parse(&mut list).is_some_and(|patch| patch.is_valid()) {
             return false;
         }
     }
@@ -178,6 +200,13 @@ pub fn encode_difference(page_index: u32, base: Option<&Page>, page: &Page, list
     let checksum = compute_checksum(page);
     let header = Header { page_index, is_reset: base.is_none(), is_hot, checksum };
     write_patch(header, &copies, page, &changed, MAX_JOINED_GAP, list);
+}
+
+/// Appends to `list` a reset patch for `page`, compressed if that is shorter. It is for imports: one
+/// host pays for what the network, three WALs and three page stores save.
+pub fn encode_compressed_page(page_index: u32, page: &Page, list: &mut Vec<u8>) {
+    let (is_hot, checksum) = (is_interior_page(page), compute_checksum(page));
+    write_compressed_page(Header { page_index, is_reset: true, is_hot, checksum }, page, list);
 }
 
 /// Builds a page from `patches`, oldest first. Returns `None` unless one of them is a reset patch

@@ -1,12 +1,15 @@
 //! Serializes one patch.
 
 use super::mask::ByteMask;
-use super::{CopyOperation, Patch};
+use super::{CopyOperation, Patch, ZERO_PAGE};
 use crate::{PAGE_SIZE, Page};
 
 /// A range header takes two bytes, so a shorter gap between ranges is cheaper to include.
 pub(super) const MAX_JOINED_GAP: usize = 2;
+/// Two varints and the checksum.
+const MAX_HEADER_BYTES: usize = 10;
 
+#[derive(Clone, Copy)]
 pub(super) struct Header {
     pub page_index: u32,
     pub is_reset: bool,
@@ -20,6 +23,37 @@ impl From<Patch<'_>> for Header {
     }
 }
 
+impl Header {
+    fn write(self, has_copies: bool, list: &mut Vec<u8>) {
+        let flags = usize::from(has_copies) << 2
+            | usize::from(self.is_hot) << 1
+            | usize::from(self.is_reset);
+        write_varint((self.page_index as usize) << 3 | flags, list);
+        list.extend_from_slice(&self.checksum.to_le_bytes());
+    }
+}
+
+/// Appends to `list` a reset patch with the ranges of `page` that are not zero.
+pub(super) fn write_page(header: Header, page: &Page, list: &mut Vec<u8>) {
+    let literals = ByteMask::compare_pages(&ZERO_PAGE, page);
+    write_patch(header, &[], page, &literals, MAX_JOINED_GAP, list);
+}
+
+/// Like [`write_page`], but the patch is compressed if that saves at least an eighth of it.
+pub(super) fn write_compressed_page(header: Header, page: &Page, list: &mut Vec<u8>) {
+    let start = list.len();
+    write_page(header, page, list);
+    let mut block = [0; lz4_flex::block::get_maximum_output_size(PAGE_SIZE)];
+    let length =
+        lz4_flex::block::compress_into(page, &mut block).expect("block has the maximum size");
+    if length + MAX_HEADER_BYTES <= (list.len() - start) / 8 * 7 {
+        list.truncate(start);
+        header.write(true, list);
+        write_varint(length, list);
+        list.extend_from_slice(&block[..length]);
+    }
+}
+
 /// Appends to `list` a patch with `copies`, and with ranges for the bytes of `page` that are in
 /// `literals`. A gap of at most `max_gap` bytes between two ranges is also taken from `page`.
 pub(super) fn write_patch(
@@ -30,11 +64,7 @@ pub(super) fn write_patch(
     max_gap: usize,
     list: &mut Vec<u8>,
 ) {
-    let flags = usize::from(!copies.is_empty()) << 2
-        | usize::from(header.is_hot) << 1
-        | usize::from(header.is_reset);
-    write_varint((header.page_index as usize) << 3 | flags, list);
-    list.extend_from_slice(&header.checksum.to_le_bytes());
+    header.write(!copies.is_empty(), list);
     let length_offset = list.len();
     list.push(0);
     if !copies.is_empty() {
