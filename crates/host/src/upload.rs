@@ -247,7 +247,7 @@ fn encode_part(
     let (pages, first_index) = (bytes.as_chunks().0, (offset / PAGE_SIZE as u64) as u32);
     let mut patches = Vec::with_capacity(bytes.len() + bytes.len() / 128);
     for (page, page_index) in pages.iter().zip(first_index..) {
-        patch::encode_difference(page_index, None, page, &mut patches);
+        patch::encode_compressed_page(page_index, page, &mut patches);
     }
     local.write(first_index, pages);
     Ok(patches)
