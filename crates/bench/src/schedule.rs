@@ -20,8 +20,9 @@ pub const NANOS_PER_SECOND: u64 = 1_000_000_000;
 const MAX_SELECTION_COUNT: f64 = 5e7;
 const MAX_ACTOR_COUNT: u32 = 50_000_000;
 
-/// A sampled local commit costs its actor a wake-up, so a busy host samples only a small fraction.
-const MAX_COMMIT_SAMPLE_INTERVAL: u64 = 32;
+/// An actor awaits a sampled local commit, which costs a wake-up and holds its later arrivals back. A
+/// busy host therefore samples only a small fraction, so that the load stays open.
+const MAX_COMMIT_SAMPLE_INTERVAL: u64 = 1024;
 /// The arrivals that all hosts together trace, at the base rates.
 const TRACES_PER_S: f64 = 2000.0;
 const MIN_COMMIT_SAMPLES_PER_S: f64 = 200.0;

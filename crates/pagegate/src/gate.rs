@@ -5,12 +5,13 @@ use std::fmt;
 use std::future::poll_fn;
 use std::marker::PhantomData;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::task::{Context, Poll, Waker};
 
 use pagegate_host::Error;
 use pagegate_protocol::cpu_cache::AddressRange;
 use parking_lot::Mutex;
-use tokio::sync::{Semaphore, SemaphorePermit, TryAcquireError};
+use tokio::sync::Notify;
 
 use crate::call::Call;
 use crate::call_result::CallError;
@@ -140,6 +141,8 @@ impl<K, M: GateMessage> GateMessage for (K, M) {
 /// ```
 pub struct OutputGate<T, M = Gated<T>> {
     queue: Arc<GateQueue<M>>,
+    /// Where the next push will probably store its message, as a hint for the CPU's cache.
+    next_address: AtomicUsize,
     value_type: PhantomData<fn() -> T>,
 }
 
@@ -153,39 +156,72 @@ pub struct OutputReceiver<T, M = Gated<T>> {
     value_type: PhantomData<fn() -> T>,
 }
 
-/// Unlike a channel, it lies in two cache lines, and a push need not wake the receiver.
+/// Unlike a channel, its hot part lies in two cache lines, and a push need not wake the receiver.
 struct GateQueue<M> {
     state: Mutex<GateState<M>>,
-    /// One permit for each message that fits.
-    free_slots: Semaphore,
+    overflow: Box<Overflow>,
+}
+
+/// What only the pushes to a full queue use.
+#[derive(Default)]
+struct Overflow {
+    /// Orders the waiting pushes. Its holder is the next one.
+    order: tokio::sync::Mutex<()>,
+    space_freed: Notify,
 }
 
 struct GateState<M> {
     messages: VecDeque<M>,
     /// The receiver, while it waits for a push.
     waker: Option<Waker>,
+    capacity: usize,
+    /// The pushes that wait for space. No later one precedes them.
+    waiter_count: u32,
     sender_count: u32,
     has_receiver: bool,
 }
 
+/// Counts a push in `waiter_count`.
+struct WaiterGuard<'a, M>(&'a GateQueue<M>);
+
+impl<M> Drop for WaiterGuard<'_, M> {
+    fn drop(&mut self) {
+        self.0.state.lock().waiter_count -= 1;
+    }
+}
+
 impl<M: GateMessage> GateQueue<M> {
+    /// Returns the address after the stored message. Only the `is_oldest_waiter` passes the waiters.
     #[inline]
-    fn push_message(
-        &self,
-        mut message: M,
-        permit: SemaphorePermit<'_>,
-    ) -> Result<(), PushError<M>> {
+    fn push_message(&self, mut message: M, is_oldest_waiter: bool) -> Result<usize, PushError<M>> {
         let mut state = self.state.lock();
         if !state.has_receiver {
             return Err(PushError::Closed(message));
+        } else if state.messages.len() >= state.capacity
+            || state.waiter_count > 0 && !is_oldest_waiter
+        {
+            return Err(PushError::Full(message));
         }
-        permit.forget();
         let mut waker = state.waker.take();
         message.enter_gate(&mut waker);
-        state.messages.push_back(message);
+        let stored = AddressRange::from_value(state.messages.push_back_mut(message));
         drop(state);
         waker.into_iter().for_each(Waker::wake);
-        Ok(())
+        Ok(stored.start + stored.length)
+    }
+
+    #[cold]
+    async fn wait_and_push(&self, mut message: M) -> Result<(), PushError<M>> {
+        self.state.lock().waiter_count += 1;
+        let _waiter = WaiterGuard(self);
+        let _order = self.overflow.order.lock().await;
+        loop {
+            match self.push_message(message, true) {
+                Err(PushError::Full(returned)) => message = returned,
+                result => return result.map(drop),
+            }
+            self.overflow.space_freed.notified().await;
+        }
     }
 
     #[inline]
@@ -211,8 +247,11 @@ impl<M: GateMessage> GateQueue<M> {
         if state.messages.capacity() > RETAINED_CAPACITY.max(8 * length) {
             state.messages.shrink_to(RETAINED_CAPACITY.max(2 * length));
         }
+        let has_waiter = state.waiter_count > 0;
         drop(state);
-        self.free_slots.add_permits(1);
+        if has_waiter {
+            self.overflow.space_freed.notify_one();
+        }
         Poll::Ready(Some(message))
     }
 }
@@ -244,12 +283,13 @@ impl<T, M: GateMessage<Value = T>> OutputGate<T, M> {
         let state = GateState {
             messages: VecDeque::new(),
             waker: None,
+            capacity,
+            waiter_count: 0,
             sender_count: 1,
             has_receiver: true,
         };
-        let queue =
-            Arc::new(GateQueue { state: Mutex::new(state), free_slots: Semaphore::new(capacity) });
-        let gate = Self { queue: queue.clone(), value_type: PhantomData };
+        let queue = Arc::new(GateQueue { state: Mutex::new(state), overflow: Box::default() });
+        let gate = Self { queue: queue.clone(), next_address: 0.into(), value_type: PhantomData };
         (
             gate,
             OutputReceiver {
@@ -266,10 +306,12 @@ impl<T, M: GateMessage<Value = T>> OutputGate<T, M> {
     /// # Errors
     /// [`PushError::Closed`] returns the message.
     pub async fn push(&self, message: M) -> Result<(), PushError<M>> {
-        AddressRange::from_value(&*self.queue).prefetch_for_write();
-        match self.queue.free_slots.acquire().await {
-            Ok(permit) => self.queue.push_message(message, permit),
-            Err(_) => Err(PushError::Closed(message)),
+        // A sender that never waits must still yield its worker.
+        tokio::task::coop::consume_budget().await;
+        match self.try_push(message) {
+            // Boxed, so that the rare wait does not enlarge the state of every push.
+            Err(PushError::Full(message)) => Box::pin(self.queue.wait_and_push(message)).await,
+            result => result,
         }
     }
 
@@ -278,11 +320,10 @@ impl<T, M: GateMessage<Value = T>> OutputGate<T, M> {
     /// # Errors
     /// [`PushError::Full`] and [`PushError::Closed`] return the message.
     pub fn try_push(&self, message: M) -> Result<(), PushError<M>> {
-        match self.queue.free_slots.try_acquire() {
-            Ok(permit) => self.queue.push_message(message, permit),
-            Err(TryAcquireError::NoPermits) => Err(PushError::Full(message)),
-            Err(TryAcquireError::Closed) => Err(PushError::Closed(message)),
-        }
+        let start = self.next_address.load(Relaxed);
+        AddressRange { start, length: size_of::<M>() }.prefetch_for_write();
+        AddressRange::from_value(&*self.queue).prefetch_for_write();
+        self.queue.push_message(message, false).map(|it| self.next_address.store(it, Relaxed))
     }
 }
 
@@ -317,7 +358,7 @@ impl<T, M: GateMessage<Value = T>> OutputReceiver<T, M> {
 impl<T, M> Clone for OutputGate<T, M> {
     fn clone(&self) -> Self {
         self.queue.state.lock().sender_count += 1;
-        Self { queue: self.queue.clone(), value_type: PhantomData }
+        Self { queue: self.queue.clone(), next_address: 0.into(), value_type: PhantomData }
     }
 }
 
@@ -334,11 +375,11 @@ impl<T, M> Drop for OutputGate<T, M> {
 
 impl<T, M> Drop for OutputReceiver<T, M> {
     fn drop(&mut self) {
-        self.queue.free_slots.close();
         let mut state = self.queue.state.lock();
         state.has_receiver = false;
         let contents = (std::mem::take(&mut state.messages), state.waker.take());
         drop(state);
+        self.queue.overflow.space_freed.notify_one();
         drop(contents);
     }
 }

@@ -227,7 +227,11 @@ impl<M: Send + 'static, R: Send + 'static, E: Send + 'static> ArcWake for Handle
     fn wake_by_ref(handler: &Arc<Self>) {
         let mut working_set = WorkingSet::default();
         working_set[0] = AddressRange::from_arc(handler);
-        handler.context.executor.submit(handler.clone(), handler.affinity, working_set);
+        handler.context.executor.submit_with_priority(
+            handler.clone(),
+            handler.affinity,
+            working_set,
+        );
     }
 }
 

@@ -7,6 +7,8 @@
 //!    0, there are no entries. Otherwise a turn exists, or the queue is in the executor with a job.
 //! 3. A barrier is resolved after the turns before it have ended, and before the next one starts.
 
+mod call_rate;
+
 use std::collections::VecDeque;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
@@ -22,6 +24,7 @@ use pagegate_vfs::ConnectionSetup;
 use parking_lot::{Mutex, MutexGuard};
 use tokio::sync::oneshot;
 
+use self::call_rate::CallRate;
 use crate::pool::{ConnectionPools, ConnectionSource};
 use crate::queue_delay::{AdmissionTime, QueueDelay};
 use crate::ticket::{BarrierGroup, BarrierResolver, Ticket, Verdict};
@@ -102,6 +105,7 @@ struct State {
     entries: VecDeque<Entry>,
     call_count: usize,
     delay: QueueDelay,
+    call_rate: CallRate,
     connections: ConnectionSource,
     close_reason: Option<StopReason>,
     /// Whether a call ahead of `entries` was refused because the generation is stopping.
@@ -215,11 +219,10 @@ impl CallQueue {
         }
     }
 
-    /// Loads what [`Self::admit`] writes to into the CPU's cache.
+    /// Loads the queue into the CPU's cache, without waiting for it.
     #[inline]
     pub fn prefetch_admission(self: &Arc<Self>) {
         AddressRange::from_arc(self).prefetch_for_write();
-        self.context.executor.prefetch_lane(self.affinity);
     }
 
     /// Counts a new call, unless the queues are full.
@@ -240,21 +243,27 @@ impl CallQueue {
     /// Admits a call that runs on a library thread, or refuses it.
     #[inline]
     pub fn admit_job(self: &Arc<Self>, job: Arc<dyn Job>, is_required: bool) -> Result<(), Error> {
-        let mut state = self.lock_if_open()?;
         let QueueContext { executor, max_queue_delay_ms, .. } = &*self.context;
+        executor.prefetch_lane(self.affinity);
+        let mut state = self.lock_if_open()?;
         let now_ms = executor.get_clock_ms();
         if state.delay.is_overloaded(now_ms, *max_queue_delay_ms) && !is_required {
             return Err(self.generation.record_refusal());
         }
         self.count_new_call(&mut state)?;
         let admission = state.delay.record_admission(now_ms);
+        state.call_rate.record_call(now_ms);
         if state.call_count > 1 {
             state.entries.push_back(Entry::Job(job, admission));
             return Ok(());
         }
         let working_set = self.schedule_job(&mut state, job);
+        let is_quiet = state.call_rate.is_quiet();
         drop(state);
-        executor.submit(self.clone(), self.affinity, working_set);
+        match is_quiet {
+            true => executor.submit_with_priority(self.clone(), self.affinity, working_set),
+            false => executor.submit(self.clone(), self.affinity, working_set),
+        }
         Ok(())
     }
 
@@ -400,9 +409,14 @@ impl Task for CallQueue {
         let mut state = self.state.lock();
         let job = state.scheduled_job.take().expect("a queue is submitted only with a job");
         let next_admission = state.entries.iter().find_map(|entry| match entry {
-            Entry::Job(_, admission) => Some(*admission),
+            Entry::Job(job, admission) => {
+                // It runs next on this thread, and the executor does not prefetch a successor.
+                AddressRange::from_arc(job).prefetch_for_write();
+                Some(*admission)
+            }
             _ => None,
         });
+        state.entries.get(2).inspect(|entry| AddressRange::from_value(*entry).prefetch());
         state.delay.end_wait(self.context.executor.get_clock_ms(), next_admission);
         let turn = Turn::new(self.clone(), &mut state);
         drop(state);

@@ -15,22 +15,23 @@ mod frequent_pages;
 mod local_files;
 mod memory;
 mod page_buffer;
+mod page_table;
 
 use std::ops::Range;
-use std::ptr::from_ref;
 use std::sync::Arc;
 
 use disk::ReadError;
 pub(crate) use disk::{READ_TIMEOUT, WRITE_FAILURE_PERIOD};
 pub use first_page::FirstPage;
-use frequent_pages::FrequentPages;
+use frequent_pages::{FrequentPages, prefetch_page_ends};
 use local_files::EXTENT_PAGE_COUNT;
 pub use local_files::{LocalFiles, LocalPages};
 pub use memory::MemoryBudget;
 pub use page_buffer::PageBuffer;
-use pagegate_protocol::patch::Patch;
+use page_buffer::Slot;
+use page_table::{INTERIOR, PageTable, REFERENCED, SAVED};
+use pagegate_protocol::patch::{Patch, is_interior_page};
 use pagegate_protocol::{DatabaseName, Page, count_pages, cpu_cache};
-use rustc_hash::FxHashMap;
 use tokio::sync::watch;
 
 /// While the cache is pinned and the local files are full, it may grow to this many pages beyond
@@ -38,14 +39,13 @@ use tokio::sync::watch;
 const MAX_PINNED_PAGE_COUNT: usize = 4096;
 
 /// The addresses that the lookup of a page reads one after the other. They are only hints.
-pub type LookupPath = [usize; 3];
+pub type LookupPath = [usize; 2];
 
 pub struct PageCache {
     file_size: u64,
     sequence: u64,
     eviction_sequence: u64,
-    slot_indexes: FxHashMap<u32, u32>,
-    slots: Vec<Slot>,
+    table: PageTable,
     frequent_pages: FrequentPages,
     /// A second copy of page 0, only while that has a slot.
     first_page: Option<FirstPage>,
@@ -70,25 +70,7 @@ pub struct PageCache {
     budget: Arc<MemoryBudget>,
 }
 
-struct Slot {
-    /// `None` while it is lent.
-    page: Option<PageBuffer>,
-    page_index: u32,
-    is_referenced: bool,
-    /// Whether the local files hold this page.
-    is_saved: bool,
-}
-
-impl Slot {
-    #[inline]
-    fn get_page(&mut self) -> &mut Page {
-        self.page.as_mut().expect("the page is lent")
-    }
-
-    fn get_address(&self) -> usize {
-        self.page.as_ref().map_or(0, |page| page.as_raw().addr())
-    }
-}
+const LENT_PAGE: &str = "the page is lent";
 
 impl PageCache {
     pub fn new(
@@ -101,8 +83,7 @@ impl PageCache {
             file_size,
             sequence,
             eviction_sequence: sequence,
-            slot_indexes: FxHashMap::default(),
-            slots: Vec::new(),
+            table: PageTable::default(),
             frequent_pages: FrequentPages::default(),
             first_page: None,
             lent_count: 0,
@@ -135,14 +116,14 @@ impl PageCache {
     pub fn is_absent(&self, page_index: u32) -> bool {
         page_index < count_pages(self.file_size)
             && !self.local.contains(page_index)
-            && !self.slot_indexes.contains_key(&page_index)
+            && self.table.find_slot(page_index).is_none()
     }
 
     /// Returns whether a miss fetches the page instead of reading it from the local files.
     pub(crate) fn is_skipped(&self, page_index: u32) -> bool {
         self.skipped_pages.contains(&page_index)
             && self.local.contains(page_index)
-            && !self.slot_indexes.contains_key(&page_index)
+            && self.table.find_slot(page_index).is_none()
     }
 
     /// Returns whether the page is absent or skipped.
@@ -184,7 +165,7 @@ impl PageCache {
     /// Pinned pages count against the host's limit. One cache at a time may exceed it, so that
     /// some waiting call always completes.
     fn can_keep_pinned_page(&mut self) -> bool {
-        if self.pin_count == 0 || self.slots.len() >= MAX_PINNED_PAGE_COUNT {
+        if self.pin_count == 0 || self.table.count_pages() >= MAX_PINNED_PAGE_COUNT {
             return false;
         }
         self.budget.is_below_limit() || {
@@ -207,54 +188,50 @@ impl PageCache {
 
     /// Returns the page if it is in memory, without counting a use.
     pub fn peek_page(&self, page_index: u32) -> Option<&Page> {
-        self.slots[self.peek_slot(page_index)?].page.as_deref()
-    }
-
-    #[inline]
-    fn peek_slot(&self, page_index: u32) -> Option<usize> {
-        let slot_index = self.frequent_pages.peek_slot(page_index, &self.slots);
-        slot_index.or_else(|| Some(*self.slot_indexes.get(&page_index)? as usize))
+        self.table.find_slot(page_index)?.get_page()
     }
 
     /// Iterates over the pages in memory, the earliest installed ones first.
     pub fn iter_resident_pages(&self) -> impl Iterator<Item = &Page> {
-        self.slots.iter().filter_map(|slot| slot.page.as_deref())
+        self.table.iter_slots().filter_map(Slot::get_page)
     }
 
     /// Returns the page, from the local files if needed, or `None` if it is absent or skipped.
     #[inline]
     pub fn get_page(&mut self, page_index: u32) -> Option<&Page> {
-        let slot_index = self.find_slot(page_index).or_else(|| self.load_page(page_index))?;
-        let slot = &mut self.slots[slot_index];
-        slot.is_referenced = true;
-        Some(slot.get_page())
+        Some(self.use_slot(page_index)?.get_page().expect(LENT_PAGE))
     }
 
     /// As [`Self::get_page`], but the caller gets the buffer until [`Self::return_page`], and may change
     /// it. A cache that cannot grow keeps two pages that it can evict.
     #[inline]
     pub fn lend_page(&mut self, page_index: u32) -> Option<PageBuffer> {
-        if self.lent_count + 2 >= self.slots.len() && !self.budget.can_grow(self.slots.len()) {
+        let page_count = self.table.count_pages();
+        if self.lent_count + 2 >= page_count && !self.budget.can_grow(page_count) {
             return None;
         }
-        let slot_index = self.find_slot(page_index).or_else(|| self.load_page(page_index))?;
-        let slot = &mut self.slots[slot_index];
-        slot.is_referenced = true;
+        let slot = self.use_slot(page_index)?;
+        match slot.has_flag(INTERIOR) {
+            true => prefetch_page_ends(slot.get_address()),
+            // A search reads a leaf's cells one after the other, and a change copies all of it.
+            false => cpu_cache::prefetch(slot.get_page().expect(LENT_PAGE)),
+        }
+        let buffer = slot.take_buffer().expect(LENT_PAGE);
         self.lent_count += 1;
-        Some(slot.page.take().expect("the page is lent already"))
+        Some(buffer)
     }
 
     /// Ends [`Self::lend_page`]. Any buffer with the committed contents will do. With `is_changed`, those
     /// are of the commit that has just begun.
     #[inline]
     pub fn return_page(&mut self, page_index: u32, page: PageBuffer, is_changed: bool) {
-        let slot = self.peek_slot(page_index).map(|slot_index| &mut self.slots[slot_index]);
         // The cache of a generation that has stopped may have been cleared.
-        let Some(slot) = slot.filter(|slot| slot.page.is_none()) else { return };
-        slot.page = Some(page);
-        self.frequent_pages.update_address(slot);
+        let slot = self.table.find_slot_mut(page_index);
+        let Some(slot) = slot.filter(|slot| slot.get_page().is_none()) else { return };
+        slot.replace_flag(INTERIOR, is_interior_page(&*page));
+        slot.put_buffer(page);
         self.lent_count -= 1;
-        if is_changed && std::mem::take(&mut slot.is_saved) {
+        if is_changed && slot.replace_flag(SAVED, false) {
             self.local.remove(page_index);
         }
     }
@@ -268,47 +245,49 @@ impl PageCache {
         self.first_page.as_ref()
     }
 
-    fn find_slot(&mut self, page_index: u32) -> Option<usize> {
-        self.frequent_pages.find_slot(page_index, &self.slots).or_else(|| {
-            let slot_index = *self.slot_indexes.get(&page_index)? as usize;
-            self.frequent_pages.insert(slot_index, &self.slots[slot_index]);
-            Some(slot_index)
-        })
+    /// Counts a use of the page, and loads it from the local files if needed.
+    #[inline]
+    fn use_slot(&mut self, page_index: u32) -> Option<&mut Slot> {
+        if self.table.find_slot(page_index).is_none() {
+            self.load_page(page_index)?;
+        }
+        let slot = self.table.find_slot_mut(page_index)?;
+        slot.replace_flag(REFERENCED, true);
+        self.frequent_pages.record_use(page_index, slot.get_address());
+        Some(slot)
     }
 
     /// Loads the start of the most often used pages into the CPU's cache.
     pub fn prefetch_frequent_pages(&self) {
-        self.frequent_pages.prefetch_pages(&self.slots);
+        self.frequent_pages.prefetch_pages(&self.table);
     }
 
     /// As [`Self::prefetch_frequent_pages`], once for each transaction.
     pub fn begin_transaction(&mut self) {
-        self.frequent_pages.prefetch_pages(&self.slots);
+        self.frequent_pages.prefetch_pages(&self.table);
         self.frequent_pages.begin_transaction();
     }
 
     /// Loads the page into the CPU's cache if it is in memory, and returns the path to it.
     pub fn prefetch_page(&self, page_index: u32) -> Option<LookupPath> {
-        let slot_index = self.slot_indexes.get(&page_index)?;
-        let slot = &self.slots[*slot_index as usize];
-        cpu_cache::prefetch(slot.page.as_deref()?);
-        Some([from_ref(slot_index).addr(), from_ref(slot).addr(), slot.get_address()])
+        let slot = self.table.find_slot(page_index)?;
+        cpu_cache::prefetch(slot.get_page()?);
+        Some([self.table.get_slot_range(page_index).start, slot.get_address()])
     }
 
-    fn load_page(&mut self, page_index: u32) -> Option<usize> {
+    fn load_page(&mut self, page_index: u32) -> Option<()> {
         if !self.local.contains(page_index) {
             return None;
         }
-        let slot_index = self.claim_slot(page_index);
-        let slot = &mut self.slots[slot_index];
-        slot.is_saved = true;
-        let Err(error) = self.local.try_read(page_index, slot.get_page()) else {
-            return Some(slot_index);
-        };
-        self.remove_slot(slot_index);
+        let position = self.claim_slot(page_index);
+        let (_, slot) = self.table.get_entry(position);
+        slot.replace_flag(SAVED, true);
+        let page = slot.get_page_mut().expect(LENT_PAGE);
+        let Err(error) = self.local.try_read(page_index, page) else { return Some(()) };
+        self.remove_slot(position);
         if error == ReadError::Skipped {
             // The read-ahead chooses among these, and memory must be able to keep them.
-            let count = (self.slots.len() / 4).max(EXTENT_PAGE_COUNT / 2) as u32;
+            let count = (self.table.count_pages() / 4).max(EXTENT_PAGE_COUNT / 2) as u32;
             self.skipped_pages = page_index.saturating_sub(count)..page_index.saturating_add(count);
             self.eviction_sequence = self.sequence;
             self.loss_count += 1;
@@ -324,8 +303,9 @@ impl PageCache {
         // Damage is rarely confined to a page, and each page found alone would cost a round trip.
         self.local.remove_unreadable_extents(page_index, error);
         self.copy_index = Some(0);
-        for slot in &mut self.slots {
-            slot.is_saved &= self.local.contains(slot.page_index);
+        for position in 0..self.table.count_pages() {
+            let (page_index, slot) = self.table.get_entry(position);
+            slot.replace_flag(SAVED, slot.has_flag(SAVED) && self.local.contains(page_index));
         }
         self.record_loss();
         None
@@ -336,9 +316,9 @@ impl PageCache {
     pub fn begin_commit(&mut self, kept_page_count: u32, file_size: u64) {
         if kept_page_count < count_pages(self.file_size) {
             self.local.truncate(kept_page_count);
-            for slot_index in (0..self.slots.len()).rev() {
-                if self.slots[slot_index].page_index >= kept_page_count {
-                    self.remove_slot(slot_index);
+            for position in (0..self.table.count_pages()).rev() {
+                if self.table.get_entry(position).0 >= kept_page_count {
+                    self.remove_slot(position);
                 }
             }
         }
@@ -353,21 +333,27 @@ impl PageCache {
         if patch.page_index == 0 {
             self.first_page = self.first_page.take().and_then(|first_page| first_page.update(page));
         }
-        match self.find_slot(patch.page_index) {
-            Some(slot_index) => {
-                let slot = &mut self.slots[slot_index];
-                patch.apply(slot.get_page());
-                debug_assert!(*slot.get_page() == *page);
-                if std::mem::take(&mut slot.is_saved) {
+        match self.table.find_slot_mut(patch.page_index) {
+            Some(slot) => {
+                patch.apply(slot.get_page_mut().expect(LENT_PAGE));
+                debug_assert!(slot.get_page() == Some(page));
+                if slot.replace_flag(SAVED, false) {
                     self.local.remove(patch.page_index);
                 }
             }
             None => {
                 self.local.remove(patch.page_index);
-                let slot_index = self.claim_slot(patch.page_index);
-                *self.slots[slot_index].get_page() = *page;
+                self.add_page(patch.page_index, page);
             }
         }
+    }
+
+    /// Adds a copy of `page`, which is not in memory. The local files have that version or none.
+    fn add_page(&mut self, page_index: u32, page: &Page) {
+        let position = self.claim_slot(page_index);
+        let (_, slot) = self.table.get_entry(position);
+        *slot.get_page_mut().expect(LENT_PAGE) = *page;
+        slot.replace_flag(SAVED, self.local.contains(page_index));
     }
 
     /// Returns whether a page that was absent when it was requested, at commit `request_sequence`,
@@ -380,9 +366,7 @@ impl PageCache {
     /// Adds a fetched page to memory, unless it may be out of date.
     pub fn install_page(&mut self, page_index: u32, page: &Page, request_sequence: u64) {
         if self.eviction_sequence <= request_sequence && self.needs_fetch(page_index) {
-            let slot_index = self.claim_slot(page_index);
-            *self.slots[slot_index].get_page() = *page;
-            self.slots[slot_index].is_saved = self.local.contains(page_index);
+            self.add_page(page_index, page);
         }
     }
 
@@ -396,9 +380,9 @@ impl PageCache {
     /// Returns how many fetched pages memory can keep if the local files have no space for them.
     pub fn count_retainable_pages(&mut self) -> usize {
         if self.can_keep_pinned_page() {
-            MAX_PINNED_PAGE_COUNT - self.slots.len()
+            MAX_PINNED_PAGE_COUNT - self.table.count_pages()
         } else {
-            (self.slots.len() / 2).max(self.budget.count_spare_pages())
+            (self.table.count_pages() / 2).max(self.budget.count_spare_pages())
         }
     }
 
@@ -412,48 +396,37 @@ impl PageCache {
         self.local.is_failing()
     }
 
-    /// Returns a slot for `page_index`, which has none. The caller overwrites the slot's page.
+    /// Adds a slot for `page_index`, which has none, and returns its position in the table. The caller
+    /// overwrites the slot's page.
     fn claim_slot(&mut self, page_index: u32) -> usize {
         self.shrink_to_budget();
-        let victim_index =
-            if self.budget.can_grow(self.slots.len()) { None } else { self.evict_page() };
-        let slot_index = match victim_index {
-            Some(slot_index) => {
-                self.slot_indexes.remove(&self.slots[slot_index].page_index);
-                slot_index
-            }
-            None => {
-                let page = Some(PageBuffer::allocate());
-                self.slots.push(Slot { page, page_index, is_referenced: true, is_saved: false });
-                self.budget.update_count(self.slots.len() - 1, self.slots.len());
-                self.slots.len() - 1
-            }
-        };
-        let slot = &mut self.slots[slot_index];
-        (slot.page_index, slot.is_referenced, slot.is_saved) = (page_index, true, false);
-        self.slot_indexes.insert(page_index, slot_index as u32);
-        slot_index
+        let page_count = self.table.count_pages();
+        let victim = if self.budget.can_grow(page_count) { None } else { self.evict_page() };
+        if victim.is_none() {
+            self.budget.update_count(page_count, page_count + 1);
+        }
+        self.table.insert_page(page_index, victim)
     }
 
     /// Frees one page if this cache holds more than its share. Returns whether it did.
     pub fn shrink_to_budget(&mut self) -> bool {
-        self.budget.must_shrink(self.slots.len()) && self.free_page()
+        self.budget.must_shrink(self.table.count_pages()) && self.free_page()
     }
 
     /// Frees one page if the host uses half of its memory limit or more. Returns whether it did.
     pub fn shrink_while_idle(&mut self) -> bool {
-        !self.slots.is_empty() && !self.budget.is_below_half_limit() && self.free_page()
+        self.table.count_pages() > 0 && !self.budget.is_below_half_limit() && self.free_page()
     }
 
     fn free_page(&mut self) -> bool {
-        self.evict_page().map(|slot_index| self.remove_slot(slot_index)).is_some()
+        self.evict_page().map(|position| self.remove_slot(position)).is_some()
     }
 
     /// Moves one page from memory to the local files. Returns whether it did.
     pub fn spill_page(&mut self) -> bool {
-        let Some(slot_index) = self.slots.len().checked_sub(1) else { return false };
-        self.slots[slot_index].page.is_some() && self.save_slot(slot_index) && {
-            self.remove_slot(slot_index);
+        let Some(position) = self.table.count_pages().checked_sub(1) else { return false };
+        self.table.get_entry(position).1.get_page().is_some() && self.save_slot(position) && {
+            self.remove_slot(position);
             true
         }
     }
@@ -465,14 +438,15 @@ impl PageCache {
 
     /// Chooses a slot by CLOCK and saves its page or gives it up. The caller reuses or removes it.
     fn evict_page(&mut self) -> Option<usize> {
-        if self.lent_count == self.slots.len() {
+        if self.lent_count == self.table.count_pages() {
             return None;
         }
         loop {
-            self.clock_hand = (self.clock_hand + 1) % self.slots.len();
-            let slot = &mut self.slots[self.clock_hand];
-            slot.is_referenced |= slot.page_index == 0 && self.first_page.take().is_some();
-            if !std::mem::take(&mut slot.is_referenced) && slot.page.is_some() {
+            self.clock_hand = (self.clock_hand + 1) % self.table.count_pages();
+            let (page_index, slot) = self.table.get_entry(self.clock_hand);
+            let is_referenced = slot.replace_flag(REFERENCED, false)
+                | (page_index == 0 && self.first_page.take().is_some());
+            if !is_referenced && slot.get_page().is_some() {
                 break;
             }
         }
@@ -485,11 +459,12 @@ impl PageCache {
         Some(self.clock_hand)
     }
 
-    fn save_slot(&mut self, slot_index: usize) -> bool {
-        let Slot { page, page_index, is_saved, .. } = &mut self.slots[slot_index];
-        let mut write_page = |page| self.local.write(*page_index, std::slice::from_ref(page));
-        *is_saved = *is_saved || page.as_deref().is_some_and(&mut write_page);
-        *is_saved
+    fn save_slot(&mut self, position: usize) -> bool {
+        let (page_index, slot) = self.table.get_entry(position);
+        let write_page = |page| self.local.write(page_index, std::slice::from_ref(page));
+        let is_saved = slot.has_flag(SAVED) || slot.get_page().is_some_and(write_page);
+        slot.replace_flag(SAVED, is_saved);
+        is_saved
     }
 
     fn record_loss(&mut self) {
@@ -498,22 +473,16 @@ impl PageCache {
         self.local_page_count = 0;
     }
 
-    fn remove_slot(&mut self, slot_index: usize) {
-        let removed = self.slots.swap_remove(slot_index);
-        self.slot_indexes.remove(&removed.page_index);
-        self.first_page.take_if(|_| removed.page_index == 0);
-        if let Some(moved) = self.slots.get(slot_index) {
-            self.slot_indexes.insert(moved.page_index, slot_index as u32);
-        } else if self.slots.is_empty() {
-            (self.slots, self.slot_indexes) = Default::default();
-        }
-        self.budget.update_count(self.slots.len() + 1, self.slots.len());
+    fn remove_slot(&mut self, position: usize) {
+        let page_index = self.table.remove_page(position);
+        self.first_page.take_if(|_| page_index == 0);
+        self.budget.update_count(self.table.count_pages() + 1, self.table.count_pages());
     }
 
     /// Hands the pages to the host, as those of `name` at the head with `head_hash`.
     pub fn retain(&mut self, name: DatabaseName, head_hash: u64) {
-        for slot_index in 0..self.slots.len() {
-            self.save_slot(slot_index);
+        for position in 0..self.table.count_pages() {
+            self.save_slot(position);
         }
         self.local.retain(name, head_hash);
         self.clear();
@@ -521,8 +490,8 @@ impl PageCache {
 
     /// Makes every page absent.
     pub fn clear(&mut self) {
-        self.budget.update_count(self.slots.len(), 0);
-        (self.slots, self.slot_indexes, self.first_page, self.lent_count) = Default::default();
+        self.budget.update_count(self.table.count_pages(), 0);
+        (self.table, self.first_page, self.lent_count) = Default::default();
         self.local.truncate(0);
         self.return_overdraft();
         self.record_loss();

@@ -137,6 +137,70 @@ impl Drop for PageBuffer {
     }
 }
 
+/// An optional buffer, with flags in the low bits of its address. Buffers are aligned to their size.
+#[derive(Default)]
+pub(super) struct Slot(usize);
+
+const FLAG_MASK: usize = PAGE_SIZE - 1;
+
+impl Slot {
+    /// Returns 0 if it has no buffer.
+    #[inline]
+    pub fn get_address(&self) -> usize {
+        self.0 & !FLAG_MASK
+    }
+
+    #[inline]
+    fn get_pointer(&self) -> Option<NonNull<Page>> {
+        NonNull::new(std::ptr::with_exposed_provenance_mut(self.get_address()))
+    }
+
+    #[inline]
+    pub fn get_page(&self) -> Option<&Page> {
+        // SAFETY: the slot owns the buffer, as a `PageBuffer` does.
+        self.get_pointer().map(|page| unsafe { page.as_ref() })
+    }
+
+    #[inline]
+    pub fn get_page_mut(&mut self) -> Option<&mut Page> {
+        // SAFETY: as for `get_page`.
+        self.get_pointer().map(|mut page| unsafe { page.as_mut() })
+    }
+
+    #[inline]
+    pub fn take_buffer(&mut self) -> Option<PageBuffer> {
+        let pointer = self.get_pointer();
+        self.0 &= FLAG_MASK;
+        pointer.map(PageBuffer)
+    }
+
+    #[inline]
+    pub fn put_buffer(&mut self, buffer: PageBuffer) {
+        assert_eq!(self.get_address(), 0, "the slot has a buffer already");
+        self.0 |= std::mem::ManuallyDrop::new(buffer).0.as_ptr().expose_provenance();
+    }
+
+    #[inline]
+    pub fn has_flag(&self, flag: usize) -> bool {
+        self.0 & flag != 0
+    }
+
+    /// Sets or clears `flag`, and returns whether it was set.
+    #[inline]
+    pub fn replace_flag(&mut self, flag: usize, is_set: bool) -> bool {
+        assert!(flag <= FLAG_MASK, "flag {flag} overlaps the address");
+        let was_set = self.has_flag(flag);
+        self.0 = if is_set { self.0 | flag } else { self.0 & !flag };
+        was_set
+    }
+}
+
+impl Drop for Slot {
+    fn drop(&mut self) {
+        drop(self.take_buffer());
+    }
+}
+
 #[test]
 fn buffers_never_overlap_across_growth_release_and_reuse() {
     for round in 0..2u32 {

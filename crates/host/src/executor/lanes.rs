@@ -6,9 +6,10 @@
 //!    the monitor then tries again.
 //! 2. `activity` is odd exactly while the lane's thread runs a task. Whoever advances it from an odd
 //!    value decides: the task's own thread keeps the lane, and anyone else takes it away.
+//! 3. A lane's `successor` is set only by the thread that has the lane. Whoever takes the lane away
+//!    moves it to the queue, so a thread that blocks holds up no other task.
 
 use std::cell::RefCell;
-use std::collections::VecDeque;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::atomic::Ordering::{AcqRel, Acquire, Relaxed, Release, SeqCst};
 use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64, AtomicUsize};
@@ -22,9 +23,11 @@ use pagegate_protocol::cpu_cache::AddressRange;
 use parking_lot::{Condvar, Mutex, MutexGuard};
 use rustix::time::{ClockId, clock_gettime};
 
+use super::task_queue::{QueuedTask, Task, TaskQueue};
+
 /// How long a thread without work sleeps before it gives up its lane. Tasks that arrive meanwhile
 /// wake nobody, which saves more CPU than the SQL of a small transaction takes.
-const NAP_DURATION: Duration = Duration::from_micros(150);
+const IDLE_WAIT_DURATION: Duration = Duration::from_micros(150);
 
 /// How long a thread without a lane is kept.
 const SPARE_TIMEOUT: Duration = Duration::from_secs(10);
@@ -44,22 +47,6 @@ const SUCCESSOR_DURATION: Duration = Duration::from_micros(100);
 
 /// The same as a main thread's, so that SQL which works there also works here.
 const STACK_BYTES: usize = 8 << 20;
-
-pub trait Task: Send + Sync {
-    fn run(self: Arc<Self>);
-    /// Loads into the CPU's cache what `run` reaches through its working set. It is called one task
-    /// ahead, and must not block.
-    fn prefetch(&self) {}
-}
-
-/// The memory that a task uses first. It is loaded into the CPU's cache two tasks ahead: with
-/// thousands of databases, each range would otherwise cost a miss that waits for the previous one.
-pub type WorkingSet = [AddressRange; 5];
-
-pub(super) struct QueuedTask {
-    pub task: Arc<dyn Task>,
-    pub working_set: WorkingSet,
-}
 
 pub(super) struct Lanes {
     pub lanes: Box<[Lane]>,
@@ -87,13 +74,21 @@ pub(super) struct Usage {
 #[derive(Default)]
 pub(super) struct Lane {
     queue: CachePadded<Mutex<Queue>>,
-    nap_ended: Condvar,
-    pub activity: CachePadded<AtomicU64>,
+    task_expedited: Condvar,
+    pub current: CachePadded<CurrentTask>,
+}
+
+/// What submitters do not touch.
+#[derive(Default)]
+pub(super) struct CurrentTask {
+    pub activity: AtomicU64,
+    /// It precedes the queue.
+    successor: Mutex<Option<QueuedTask>>,
 }
 
 #[derive(Default)]
 struct Queue {
-    tasks: VecDeque<QueuedTask>,
+    tasks: TaskQueue,
     has_thread: bool,
     /// The thread that served the lane last.
     worker: Option<Arc<Worker>>,
@@ -161,15 +156,19 @@ impl Usage {
 }
 
 impl Assignment {
-    /// Returns the lane of the running task, if a successor of that task may run next on it.
-    fn admit_successor(&mut self) -> Option<usize> {
+    /// Makes `task` the next one of this thread, or returns it.
+    fn set_successor(&mut self, task: QueuedTask) -> Option<QueuedTask> {
         let now = Instant::now();
-        let series = self.successor.filter(|(activity, _)| *activity >= self.activity);
+        let series = self.successor.take().filter(|(activity, _)| *activity >= self.activity);
         let start_time = series.map_or(now, |(_, start_time)| start_time);
-        let has_lane = self.lanes.lanes[self.lane_index].activity.load(Relaxed) == self.activity;
-        let is_admitted = has_lane && now - start_time < SUCCESSOR_DURATION;
-        self.successor = is_admitted.then_some((self.activity + 2, start_time));
-        is_admitted.then_some(self.lane_index)
+        let current = &self.lanes.lanes[self.lane_index].current;
+        let mut successor = current.successor.lock();
+        let has_lane = current.activity.load(Relaxed) == self.activity;
+        if !has_lane || successor.is_some() || now - start_time >= SUCCESSOR_DURATION {
+            return Some(task);
+        }
+        self.successor = Some((self.activity + 2, start_time));
+        successor.replace(task)
     }
 }
 
@@ -181,7 +180,7 @@ impl Lane {
     /// Returns the number of queued tasks, and whether the lane has a thread.
     pub fn get_status(&self) -> (usize, bool) {
         let queue = self.queue.lock();
-        (queue.tasks.len(), queue.has_thread)
+        (queue.tasks.count_tasks(), queue.has_thread)
     }
 }
 
@@ -210,29 +209,30 @@ impl Lanes {
     }
 
     pub fn submit_successor(self: &Arc<Self>, task: QueuedTask, affinity: usize) {
-        let lane_index = ASSIGNMENT.try_with(|assignment| {
-            let mut assignment = assignment.borrow_mut();
-            assignment.as_mut().filter(|it| Arc::ptr_eq(&it.lanes, self))?.admit_successor()
+        let mut task = Some(task);
+        let _ = ASSIGNMENT.try_with(|assignment| {
+            if let Some(assignment) = &mut *assignment.borrow_mut()
+                && Arc::ptr_eq(&assignment.lanes, self)
+            {
+                task = task.take().and_then(|task| assignment.set_successor(task));
+            }
         });
-        let Ok(Some(lane_index)) = lane_index else { return self.submit(task, affinity) };
-        let mut queue = self.lanes[lane_index].queue.lock();
-        queue.tasks.push_front(task);
-        if !queue.has_thread {
-            self.assign_thread(lane_index, queue);
+        if let Some(task) = task {
+            self.submit(task, affinity);
         }
     }
 
     /// Distributes a lane's tasks over all lanes, because more of them may get stuck.
     pub fn spread_tasks(self: &Arc<Self>, lane_index: usize) {
         let tasks = std::mem::take(&mut self.lanes[lane_index].queue.lock().tasks);
-        for (task, index) in tasks.into_iter().zip(lane_index..) {
+        for (task, index) in tasks.into_tasks().zip(lane_index..) {
             self.push_task(index % self.lanes.len(), task);
         }
     }
 
     fn push_task(self: &Arc<Self>, lane_index: usize, task: QueuedTask) {
         let mut queue = self.lanes[lane_index].queue.lock();
-        queue.tasks.push_back(task);
+        queue.tasks.push_task(task);
         if !queue.has_thread {
             self.assign_thread(lane_index, queue);
         }
@@ -245,11 +245,11 @@ impl Lanes {
     }
 
     pub fn expedite(&self, affinity: usize) {
-        self.lanes[self.select_lane(affinity)].nap_ended.notify_one();
+        self.lanes[self.select_lane(affinity)].task_expedited.notify_one();
     }
 
     /// Gives the lane a thread unless it has one. That thread steals if the lane has no tasks.
-    pub fn staff_lane(self: &Arc<Self>, lane_index: usize) {
+    pub fn ensure_lane_thread(self: &Arc<Self>, lane_index: usize) {
         let queue = self.lanes[lane_index].queue.lock();
         if !queue.has_thread {
             self.assign_thread(lane_index, queue);
@@ -292,12 +292,15 @@ impl Lanes {
     /// Takes the lane from the thread that runs its task `activity`, unless that task has ended.
     pub fn take_lane(self: &Arc<Self>, lane_index: usize, activity: u64) -> bool {
         let lane = &self.lanes[lane_index];
-        if lane.activity.compare_exchange(activity, activity + 1, AcqRel, Relaxed).is_err() {
+        let counter = &lane.current.activity;
+        if counter.compare_exchange(activity, activity + 1, AcqRel, Relaxed).is_err() {
             return false;
         }
+        let successor = lane.current.successor.lock().take();
         let mut queue = lane.queue.lock();
+        successor.into_iter().for_each(|task| queue.tasks.push_task(task));
         queue.has_thread = false;
-        if !queue.tasks.is_empty() {
+        if queue.tasks.count_tasks() > 0 {
             self.assign_thread(lane_index, queue);
         }
         true
@@ -342,31 +345,21 @@ impl Lanes {
     /// Returns the next task, or `None` after giving up the lane.
     fn take_task(&self, lane_index: usize) -> Option<Arc<dyn Task>> {
         let lane = &self.lanes[lane_index];
+        if let Some(successor) = lane.current.successor.lock().take() {
+            return Some(successor.task);
+        }
         let mut queue = lane.queue.lock();
-        let was_empty = queue.tasks.is_empty();
-        if was_empty {
+        if queue.tasks.count_tasks() == 0 {
             let stolen = MutexGuard::unlocked(&mut queue, || self.steal_tasks(lane_index));
-            queue.tasks.extend(stolen);
+            stolen.into_iter().for_each(|task| queue.tasks.push_task(task));
         }
-        if queue.tasks.is_empty() {
-            lane.nap_ended.wait_for(&mut queue, NAP_DURATION);
+        if queue.tasks.count_tasks() == 0 {
+            lane.task_expedited.wait_for(&mut queue, IDLE_WAIT_DURATION);
         }
-        let new_tasks = queue.tasks.iter().take(3).skip(if was_empty { 0 } else { 2 });
-        let mut working_sets = [WorkingSet::default(); 3];
-        working_sets.iter_mut().zip(new_tasks).for_each(|(set, task)| *set = task.working_set);
-        let task = queue.tasks.pop_front().map(|queued| queued.task);
-        queue.has_thread = task.is_some();
-        let next_task = queue.tasks.front().map(|queued| queued.task.clone());
-        // Other cores have written the entries, and the next call reads this one.
-        queue.tasks.get(2).inspect(|queued| AddressRange::from_value(*queued).prefetch());
+        let next_task = queue.tasks.pop_task();
+        queue.has_thread = next_task.is_some();
         drop(queue);
-        working_sets
-            .as_flattened()
-            .iter()
-            .filter(|it| it.length > 0)
-            .for_each(|range| range.prefetch_for_write());
-        next_task.inspect(|task| task.prefetch());
-        task
+        Some(next_task?.prefetch_and_unwrap())
     }
 
     /// Takes the older half of the first long queue.
@@ -375,10 +368,9 @@ impl Lanes {
         let victim_indexes = (1..=active_count).map(|offset| (thief_index + offset) % active_count);
         for victim_index in victim_indexes {
             if let Some(mut queue) = self.lanes[victim_index].queue.try_lock()
-                && queue.tasks.len() >= STEAL_THRESHOLD
+                && queue.tasks.count_tasks() >= STEAL_THRESHOLD
             {
-                let count = queue.tasks.len() / 2;
-                return queue.tasks.drain(..count).collect();
+                return queue.tasks.take_older_half();
             }
         }
         Vec::new()
@@ -386,7 +378,7 @@ impl Lanes {
 
     /// Returns whether the thread still has the lane afterwards.
     fn run_task(&self, lane_index: usize, worker: &Worker, task: Arc<dyn Task>) -> bool {
-        let counter = &self.lanes[lane_index].activity;
+        let counter = &self.lanes[lane_index].current.activity;
         let activity = counter.load(Acquire) + 1;
         counter.store(activity, Release);
         ASSIGNMENT.with_borrow_mut(|assignment| {

@@ -7,15 +7,18 @@
 
 mod lanes;
 mod monitor;
+mod task_queue;
 #[cfg(test)]
 mod tests;
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
-pub use lanes::{Task, WorkingSet, block_on, get_lane_index};
+pub use lanes::{block_on, get_lane_index};
+pub use task_queue::{Task, WorkingSet};
 
-use self::lanes::{Lanes, QueuedTask};
+use self::lanes::Lanes;
+use self::task_queue::{Priority, QueuedTask};
 
 /// Its threads end after it is dropped and their queues are empty.
 pub struct Executor(Arc<Lanes>);
@@ -34,13 +37,24 @@ impl Executor {
 
     /// Queues `task`. Tasks with equal `affinity` tend to run on one thread.
     pub fn submit(&self, task: Arc<dyn Task>, affinity: usize, working_set: WorkingSet) {
-        self.0.submit(QueuedTask { task, working_set }, affinity);
+        self.0.submit(QueuedTask { task, working_set, priority: Priority::Normal }, affinity);
+    }
+
+    /// As [`Self::submit`], for a task that should not wait for a round of the busy databases.
+    pub fn submit_with_priority(
+        &self,
+        task: Arc<dyn Task>,
+        affinity: usize,
+        working_set: WorkingSet,
+    ) {
+        self.0.submit(QueuedTask { task, working_set, priority: Priority::High }, affinity);
     }
 
     /// As [`Self::submit`], for a task that uses the same memory as the one that this thread runs.
     /// Within a time limit it runs next, so a host that has fallen behind needs less CPU for each task.
     pub fn submit_successor(&self, task: Arc<dyn Task>, affinity: usize, working_set: WorkingSet) {
-        self.0.submit_successor(QueuedTask { task, working_set }, affinity);
+        let task = QueuedTask { task, working_set, priority: Priority::Normal };
+        self.0.submit_successor(task, affinity);
     }
 
     /// Returns a wrapping clock that advances while any task is queued or running, apart from pauses
@@ -56,7 +70,7 @@ impl Executor {
         self.0.prefetch_lane(affinity);
     }
 
-    /// Ends the nap of the thread for `affinity`, because a caller waits for one of its tasks.
+    /// Ends the idle wait of the thread for `affinity`, because a caller waits for one of its tasks.
     pub fn expedite(&self, affinity: usize) {
         self.0.expedite(affinity);
     }

@@ -20,6 +20,9 @@ const MAX_STALL_TICK_COUNT: usize = 100;
 /// The weight of one tick in the means of the usage.
 const LOAD_WEIGHT: f64 = 1.0 / 32.0;
 
+/// The mean ticks between two samples of a thread's state, each of which reads a file in `/proc`.
+const SLEEP_SAMPLE_TICK_COUNT: u32 = 8;
+
 /// A lane is added above the first utilization, and removed if the rest would stay below the second.
 const GROW_UTILIZATION: f64 = 0.88;
 const SHRINK_UTILIZATION: f64 = 0.8;
@@ -47,6 +50,8 @@ struct Monitor<'a> {
     tick_time: Instant,
     clock: Duration,
     underloaded_tick_count: u32,
+    /// The last result of [`Self::sample_sleeping_lanes`].
+    sleeping_count: usize,
 }
 
 pub(super) fn run_monitor(lanes: &Arc<Lanes>) {
@@ -59,17 +64,18 @@ pub(super) fn run_monitor(lanes: &Arc<Lanes>) {
         tick_time: Instant::now(),
         clock: Duration::ZERO,
         underloaded_tick_count: 0,
+        sleeping_count: 0,
     };
     while !lanes.is_shut_down.load(SeqCst) {
         std::thread::sleep(TICK_INTERVAL);
         monitor.replace_stalled_threads();
         monitor.update_load();
         monitor.scale_lanes();
-        if monitor.staff_lanes() {
+        if monitor.ensure_lane_threads() {
             continue;
         }
         lanes.is_monitor_parked.store(true, SeqCst);
-        if !monitor.staff_lanes() {
+        if !monitor.ensure_lane_threads() {
             std::thread::park();
         }
         lanes.is_monitor_parked.store(false, SeqCst);
@@ -90,7 +96,7 @@ impl Monitor<'_> {
     fn replace_stalled_threads(&mut self) {
         let Lanes { lanes, detached_count, usage, .. } = &**self.lanes;
         for (lane_index, observation) in self.observations.iter_mut().enumerate() {
-            let activity = lanes[lane_index].activity.load(Acquire);
+            let activity = lanes[lane_index].current.activity.load(Acquire);
             let tick_count =
                 if activity == observation.activity { observation.tick_count + 1 } else { 0 };
             *observation = Observation { activity, tick_count };
@@ -128,7 +134,7 @@ impl Monitor<'_> {
         let running = lanes.filter(|(_, observation)| !observation.activity.is_multiple_of(2));
         let sample = running.clone().choose(&mut rand::rng()).filter(|(lane, observation)| {
             lane.get_worker().is_some_and(|worker| is_sleeping(worker.thread_id))
-                && lane.activity.load(Acquire) == observation.activity
+                && lane.current.activity.load(Acquire) == observation.activity
         });
         sample.map_or(0, |_| running.count())
     }
@@ -141,7 +147,10 @@ impl Monitor<'_> {
         let cpu_time = Duration::from_nanos(self.lanes.usage.cpu_time_ns.swap(0, Relaxed));
         let task_count = self.lanes.usage.task_count.swap(0, Relaxed) as f64;
         let weight = (LOAD_WEIGHT * elapsed.div_duration_f64(TICK_INTERVAL)).min(1.0);
-        let load = cpu_time.div_duration_f64(elapsed) + self.sample_sleeping_lanes() as f64;
+        if rand::random_ratio(1, SLEEP_SAMPLE_TICK_COUNT) {
+            self.sleeping_count = self.sample_sleeping_lanes();
+        }
+        let load = cpu_time.div_duration_f64(elapsed) + self.sleeping_count as f64;
         self.load += (load - self.load) * weight;
         self.tasks_per_s += (task_count / elapsed.as_secs_f64() - self.tasks_per_s) * weight;
     }
@@ -164,7 +173,7 @@ impl Monitor<'_> {
 
     /// Gives a thread to each lane with tasks, and to further lanes that steal from a burst.
     /// Returns whether any lane is in use.
-    fn staff_lanes(&self) -> bool {
+    fn ensure_lane_threads(&self) -> bool {
         let statuses: Vec<_> = self.lanes.lanes.iter().map(|lane| lane.get_status()).collect();
         let queued_count: usize = statuses.iter().map(|(task_count, _)| task_count).sum();
         let used_count = statuses
@@ -177,7 +186,7 @@ impl Monitor<'_> {
         for (lane_index, &(task_count, has_thread)) in statuses.iter().enumerate() {
             if !has_thread && (task_count > 0 || thief_count > 0) {
                 thief_count -= usize::from(task_count == 0);
-                self.lanes.staff_lane(lane_index);
+                self.lanes.ensure_lane_thread(lane_index);
             }
         }
         used_count > 0

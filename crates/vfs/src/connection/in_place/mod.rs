@@ -21,7 +21,6 @@ mod page_cache;
 
 use pagegate_host::cache::{PageBuffer, PageCache};
 use pagegate_host::{CallTiming, Error, StopReason};
-use pagegate_protocol::cpu_cache::AddressRange;
 use pagegate_protocol::{PAGE_SIZE, Page, count_pages, patch};
 
 use self::journal::Journal;
@@ -141,10 +140,6 @@ impl InPlacePages {
             self.recall_pages(file);
             return None;
         };
-        if state == PageState::Unread && !patch::is_interior_page(&*buffer) {
-            // A search reads a leaf's cells one after the other, and a change copies all of it.
-            AddressRange::from_value(&*buffer).prefetch();
-        }
         self.keys.push(key);
         self.entries.push(Entry { buffer, state, is_pinned: true });
         Some(self.entries.len() - 1)
