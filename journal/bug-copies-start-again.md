@@ -44,7 +44,6 @@ The test is `an_aborted_learner_deletes_its_copy_while_the_leaving_member_is_dow
 **Cost.** A catch-up of large databases starts with few copies for one round trip. If two sources fail in turn during one copy, commits that wait for it wait
 2 s longer. A node can hold two budgets of copies. The estimate is no bound: 64 large copies can follow a series of small ones.
 One small copy used to suffice; now each halves the estimate, from 32 MiB (`one_small_copy_does_not_admit_every_large_one`).
-The rest is open, with the expected failure `a_series_of_small_copies_does_not_admit_every_large_one`: no message gives the size of a partial copy before its last part, so a bound needs a change of the wire format,
-or counts each copy of a few records as its whole file, which leaves two in progress for databases of 64 MiB.
+No message gave the size of a partial copy before its last part, so a bound needed [requests with credit](copy-stream.md).
 
 **Tests.** `crates/replication/tests/copies.rs` drives a replica against slow and pausing sources, and `store/src/server/transfers.rs` tests the source's side. The four other scripts pass.

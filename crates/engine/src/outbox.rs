@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, VecDeque};
 
 use pagegate_protocol::{DatabaseId, NodeId, Record, Reply, Request, ShardId, codec};
-use pagegate_replication::replica::{Change, ConnectionId, ReadTask, ReplicaOutput};
+use pagegate_replication::replica::{Change, ConnectionId, CopyTask, ReadTask, ReplicaOutput};
 use serde::Serialize;
 
 use crate::wal::{HEADER_BYTES, compute_frame_charge, encode_batch, encode_change};
@@ -73,6 +73,7 @@ pub struct Outbox {
     /// The charges of all frames handed to the WAL, replayed ones included.
     pub wal_offset: u64,
     pub reads: VecDeque<ReadTask>,
+    pub copies: VecDeque<CopyTask>,
     /// Whether the WAL or the disk is too full for more data.
     pub is_storage_full: bool,
     /// Whether requests that add to the WAL wait for a checkpoint.
@@ -216,6 +217,10 @@ impl ReplicaOutput for Outbox {
 
     fn start_read(&mut self, task: ReadTask) {
         self.reads.push_back(task);
+    }
+
+    fn start_copy(&mut self, task: CopyTask) {
+        self.copies.push_back(task);
     }
 
     fn report_repair(&mut self, shard: ShardId) {

@@ -5,7 +5,7 @@
 
 use std::sync::Arc;
 
-use pagegate_protocol::{ClusterMap, DatabaseId};
+use pagegate_protocol::{ClusterMap, DatabaseId, PAGE_SIZE};
 use pagegate_replication::instrumentation::count_branch;
 use pagegate_replication::replica::{BasePages, Change, Log, Replica};
 
@@ -51,6 +51,7 @@ pub fn recover_state(
     let ReplayedStore { mut replica, replay, damaged_tails } =
         replay_store(directory, &mut store, nonce)?;
     replica.set_repair_rate(options.repair_bytes_per_s);
+    replica.set_copy_request_bytes((options.transfer_slice_page_count * PAGE_SIZE) as u64);
     replica.set_page_length(options.max_listed_log_count);
     if replica.get_map().cluster_id != map.cluster_id {
         enter_cluster(directory, &mut store, &mut replica, map)?;

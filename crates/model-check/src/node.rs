@@ -3,10 +3,12 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use pagegate_protocol::{ClusterMap, Head, Incarnations, NodeId, RecordKind, Reply, Request, Role};
+use pagegate_protocol::{
+    ClusterMap, Head, Incarnations, NodeId, RecordKind, Reply, Request, Role, patch,
+};
 use pagegate_replication::instrumentation::count_branch;
 use pagegate_replication::replica::{
-    Change, ConnectionId, Log, ReadKind, ReadTask, Replica, ReplicaOutput, ShardRecord,
+    Change, ConnectionId, CopyTask, Log, ReadKind, ReadTask, Replica, ReplicaOutput, ShardRecord,
 };
 
 use crate::controller::SHARD;
@@ -14,7 +16,7 @@ use crate::history::{History, read_changes, read_pages};
 use crate::process::{Address, Context, Effects, FIRST_HOST, Input, Message, Payload};
 use crate::properties::SafetyProperty;
 
-/// The time that one timeout adds. Pull retries, polls and the comparison with peers all fall due.
+/// The time that one timeout adds. Retries of copies, polls and the comparison with peers all fall due.
 const CLOCK_STEP: Duration = Duration::from_secs(5);
 
 /// The last written checkpoint with every later `Change` replayed on it. Replaying at once instead
@@ -97,15 +99,22 @@ impl ReplicaOutput for Output<'_> {
             },
             ReadKind::Changes(_) => unreachable!("no scenario has a prefetch"),
             ReadKind::Digest { .. } => unreachable!("no scenario has migrated pages"),
-            ReadKind::Transfer(mut transfer, _) => {
-                if let Some(snapshot) = &mut transfer.snapshot {
-                    snapshot.patch_lists = vec![read_changes(&view, snapshot.since_index).into()];
-                }
-                for part in transfer.into_parts() {
-                    self.send_reply(connection, &Reply::Transfer { token, part });
-                }
-            }
+            ReadKind::Transfer(_) => unreachable!("no scenario has an export"),
         }
+    }
+
+    fn start_copy(&mut self, task: CopyTask) {
+        let replies = task.build_replies(|_, plan, max_bytes| {
+            let list = read_changes(&plan.view, plan.since_index);
+            let patches = patch::iter_patches(&list).filter(|it| it.page_index >= plan.first_page);
+            let mut patches = patches.peekable();
+            let mut taken = Vec::new();
+            while let Some(patch) = patches.next_if(|_| taken.len() < max_bytes) {
+                taken.extend_from_slice(patch.encoded);
+            }
+            Some(vec![(vec![taken.into()], patches.next().map(|next| next.page_index))])
+        });
+        replies.iter().for_each(|reply| self.send_reply(task.connection, reply));
     }
 
     fn is_overloaded(&self) -> bool {
@@ -221,6 +230,7 @@ impl Node {
         let map = self.disk.map.as_ref().unwrap_or(&context.map).clone();
         self.replica =
             Replica::new(map, node, self.start_count << 32 | (self.address as u64) << 16);
+        self.replica.set_copy_request_bytes(context.scenario.copy_request_bytes);
         if let Some(log) = &self.disk.log {
             self.replica.restore_log(context.database, log.clone());
         }

@@ -80,6 +80,8 @@ pub struct Scenario {
     /// Announcements of a higher incarnation are lost. Two processes of one node can otherwise
     /// exceed each other without end.
     pub max_incarnation: u32,
+    /// The credit of a request for copies. With 1, each request gets one page or one record.
+    pub copy_request_bytes: u64,
     pub hosts: Vec<HostPlan>,
     pub(crate) setup: Vec<SetupStep>,
     pub(crate) goals: Vec<Goal>,

@@ -63,6 +63,11 @@ fn detects_counting_without_a_start_record() {
 }
 
 #[test]
+fn detects_a_resumed_copy_without_its_later_pass() {
+    assert_detected(Bug::SkipLaterCopyPass, "resumed-snapshot", &[ReplicaMatchesHistory]);
+}
+
+#[test]
 fn detects_skipped_fence() {
     assert_detected(Bug::SkipFence, "takeover", LOST_WRITE);
 }

@@ -33,7 +33,7 @@ define_scenario_tests! {
     takeover, rival_creates, rival_opens, abandoned_tail, delete, contested_delete, recreate,
     chunks, reads, takeover_reads, retries, rollback, rollback_takeover, two_rollbacks,
     missing_mount, overlapping_restarts, two_restarts, running_copy,
-    return_of_the_original, simultaneous_copies, fold_takeover, fold_reads, partial_snapshot, full_snapshot,
+    return_of_the_original, simultaneous_copies, fold_takeover, fold_reads, partial_snapshot, resumed_snapshot, full_snapshot,
     page_damage, learner, replacement, joint_quorums, copied_promise, earlier_epoch, abort,
     rollback_during_copy, rollback_after_copy, stale_host,
 }

@@ -87,7 +87,7 @@ impl Grant {
             Request::GetCredit { .. } => Senders::Clients,
             Request::Pull { database, .. } => {
                 self.confine_id(database);
-                Senders::All
+                Senders::Clients
             }
             // The controller decodes the payload, and answers a host only with its status.
             Request::GetMap { .. } | Request::Controller { .. } => Senders::All,
@@ -104,6 +104,7 @@ impl Grant {
             | Request::Announce { .. }
             | Request::GetPageDigest { .. }
             | Request::Compare { .. }
+            | Request::Copy { .. }
             | Request::UpdateMap(_)
             | Request::InstallMap(_) => Senders::Nodes,
         };

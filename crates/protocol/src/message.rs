@@ -12,9 +12,9 @@ use serde::{Deserialize, Serialize};
 
 use crate::admin::{AdminReply, AdminRequest};
 use crate::{
-    ChangeRequest, Changes, ClusterMap, DatabaseId, DatabaseName, Generation, Head, Incarnations,
-    LogState, MapDifference, MemberState, NodeId, Position, ProcessNonces, Record, ShardConfig,
-    ShardId, StoredShard, TransferPart,
+    ChangeRequest, Changes, ClusterMap, CopyPiece, CopyRequest, DatabaseId, DatabaseName,
+    Generation, Head, Incarnations, LogState, MapDifference, MemberState, NodeId, Position,
+    ProcessNonces, Record, ShardConfig, ShardId, StoredShard, TransferPart,
 };
 
 /// The unit of the share in [`Reply::Credit`].
@@ -68,7 +68,7 @@ pub enum DigestAnswer {
     },
     Damaged,
     /// Its log does not contain the position. This is the request with which it would catch up.
-    OtherLog(PullRequest),
+    OtherLog(CopyRequest),
 }
 
 /// A message to a storage node.
@@ -199,6 +199,15 @@ pub enum Request {
     },
     /// As `InstallMap`, for a receiver that has a recent map. Any other ignores it.
     UpdateMap(Arc<MapDifference>),
+    /// Asks for what the sender lacks of at most `MAX_COPIED_LOG_COUNT` logs. The source answers them in
+    /// order with `Copies`, and stops at the first piece that reaches `max_bytes`.
+    Copy {
+        token: u64,
+        max_bytes: u32,
+        /// Whether no host waits for the copies, so that they are sent at the repair rate.
+        is_paced: bool,
+        logs: Vec<CopyRequest>,
+    },
 }
 
 impl Request {
@@ -207,7 +216,11 @@ impl Request {
     pub fn is_bulk(&self) -> bool {
         matches!(
             self,
-            Self::Read { .. } | Self::ReadChanges { .. } | Self::Pull { .. } | Self::List { .. }
+            Self::Read { .. }
+                | Self::ReadChanges { .. }
+                | Self::Pull { .. }
+                | Self::Copy { .. }
+                | Self::List { .. }
         )
     }
 }
@@ -384,6 +397,12 @@ pub enum Reply {
     },
     /// Replaces the `Map` that a node sends after a change, if it is much shorter.
     MapDifference(Arc<MapDifference>),
+    /// A part of the answer to `Copy`.
+    Copies {
+        token: u64,
+        pieces: Vec<CopyPiece>,
+        is_last: bool,
+    },
 }
 
 impl Reply {

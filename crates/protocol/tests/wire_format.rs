@@ -49,6 +49,11 @@ fn build_record(kind: RecordKind) -> Record {
     Record::seal(GENERATION, POSITION, kind, 16, 8192, PATCHES)
 }
 
+fn build_copy_request() -> CopyRequest {
+    let (database, rank, position) = (build_name().to_id(), HEAD.get_rank(), HEAD.position);
+    CopyRequest { database, rank, position, since_index: 22, first_page: Some(47) }
+}
+
 fn build_log_summary() -> LogSummary {
     let database = build_name().to_id();
     LogSummary { database, promised: GENERATION, head: HEAD, file_size: 30, durable_index: 31 }
@@ -126,6 +131,7 @@ fn build_requests() -> Vec<Request> {
         Request::Query { database, config_epoch, token },
         Request::List { shard, config_epoch, token, page: ListPage::First },
         Request::Pull { database, token, request },
+        Request::Copy { token, max_bytes: 46, is_paced: true, logs: vec![build_copy_request()] },
         Request::Probe { shard, config: CONFIG, token },
         Request::Announce {
             shard,
@@ -223,6 +229,12 @@ fn build_replies() -> Vec<Reply> {
     }
     let snapshot = Snapshot { since_index: 34, state: state.clone(), patch_lists: vec![PATCHES] };
     let records = vec![build_record(RecordKind::Batch)];
+    let (first_page, next_page, patch_lists) = (47, Some(48), vec![PATCHES]);
+    let slice =
+        SnapshotSlice { since_index: 34, state: state.clone(), first_page, next_page, patch_lists };
+    let (slice, database) = (Some(slice.into()), build_name().to_id());
+    let piece =
+        CopyPiece { database, slice, records: records.clone(), durable_index, is_last: true };
     let part = Transfer { snapshot: Some(snapshot), records, durable_index }.into_parts().remove(0);
     let (logs, next) = (vec![build_log_summary()], Some(build_name().to_id()));
     let summary = ShardSummary {
@@ -291,7 +303,8 @@ fn build_replies() -> Vec<Reply> {
             answer: DigestAnswer::Digest { digest: 42, is_confirmed: true },
         },
         Reply::PageDigest { token, answer: DigestAnswer::Damaged },
-        Reply::PageDigest { token, answer: DigestAnswer::OtherLog(PullRequest::default()) },
+        Reply::PageDigest { token, answer: DigestAnswer::OtherLog(build_copy_request()) },
+        Reply::Copies { token, pieces: vec![piece], is_last: true },
     ]
 }
 

@@ -7,13 +7,13 @@ use std::time::Duration;
 
 use pagegate_protocol::admin::ShardCondition;
 use pagegate_protocol::{
-    ClusterMap, DatabaseName, DigestAnswer, Generation, Head, Incarnations, ListPage, LogState,
-    LogSummary, MemberState, NodeId, NodeInfo, PAGE_SIZE, Position, PullRequest, Reply, Request,
-    Role, ShardId, ShardSummary, Snapshot, Transfer, TransferSplitter, patch,
+    ClusterMap, CopyPiece, CopyRequest, DatabaseName, DigestAnswer, Generation, Head, Incarnations,
+    ListPage, LogState, LogSummary, MAX_COPY_BYTES, MemberState, NodeId, NodeInfo, PAGE_SIZE,
+    Position, Reply, Request, Role, ShardId, ShardSummary, SnapshotSlice, patch,
 };
 use pagegate_replication::replica::{
-    BasePages, Change, ConnectionId, Log, PageCondition, ReadTask, Replica, ReplicaOutput,
-    TICK_INTERVAL,
+    BasePages, Change, ConnectionId, CopyTask, Log, PageCondition, ReadTask, Replica,
+    ReplicaOutput, TICK_INTERVAL,
 };
 
 const NONCE: u64 = 1 << 20;
@@ -21,17 +21,23 @@ const PEERS: [NodeId; 2] = [NodeId(1), NodeId(2)];
 const SHARD: ShardId = ShardId(0);
 const SECOND: Duration = Duration::from_secs(1);
 const MIB: u64 = 1 << 20;
+/// What two peers may owe in one lane.
+const MAX_OPEN_BYTES: usize = 2 * 5 * MAX_COPY_BYTES;
 
-struct Pull {
+struct SentRequest {
     node: NodeId,
     token: u64,
-    request: PullRequest,
-    splitter: TransferSplitter,
+    max_bytes: usize,
+    is_paced: bool,
+    logs: Vec<CopyRequest>,
+    /// The page of the first log that the next slice holds.
+    next_page: u32,
+    is_open: bool,
 }
 
 #[derive(Default)]
 struct Output {
-    pulls: Vec<Pull>,
+    requests: Vec<SentRequest>,
     copy_limit_bytes: Option<u64>,
 }
 
@@ -43,18 +49,24 @@ impl ReplicaOutput for Output {
     fn send_reply(&mut self, _: ConnectionId, _: &Reply) {}
 
     fn send_request(&mut self, node: NodeId, request: &Request) {
-        if let Request::Pull { token, request, .. } = *request {
-            let transfer = Transfer { snapshot: Some(Snapshot::default()), ..Transfer::default() };
-            self.pulls.push(Pull {
+        if let Request::Copy { token, max_bytes, is_paced, logs } = request.clone() {
+            let (max_bytes, next_page) = (max_bytes as usize, logs[0].first_page.unwrap_or(0));
+            let is_open = true;
+            self.requests.push(SentRequest {
                 node,
                 token,
-                request,
-                splitter: TransferSplitter::new(transfer),
+                max_bytes,
+                is_paced,
+                logs,
+                next_page,
+                is_open,
             });
         }
     }
 
     fn start_read(&mut self, _: ReadTask) {}
+
+    fn start_copy(&mut self, _: CopyTask) {}
 
     fn is_overloaded(&self) -> bool {
         false
@@ -74,6 +86,17 @@ fn build_summary(number: u64, file_size: u64) -> LogSummary {
     let name: DatabaseName = format!("room/{number}").parse().unwrap();
     let (database, head) = (name.to_id(), build_head(9));
     LogSummary { database, promised: head.generation, head, file_size, durable_index: 9 }
+}
+
+/// Returns the slice of `log` with the page `first_page`. With `is_last`, the file ends there.
+fn build_piece(log: &CopyRequest, first_page: u32, is_last: bool) -> CopyPiece {
+    let (mut list, mut state) = (Vec::new(), LogState::default());
+    patch::encode_difference(first_page, None, &[1; PAGE_SIZE], &mut list);
+    (state.head, state.file_size) = (build_head(9), u64::from(first_page + 1) * PAGE_SIZE as u64);
+    let (next_page, patch_lists) = ((!is_last).then_some(first_page + 1), vec![list.into()]);
+    let slice =
+        SnapshotSlice { since_index: log.since_index, state, first_page, next_page, patch_lists };
+    CopyPiece { slice: Some(slice.into()), is_last, ..CopyPiece::new_refusal(log.database) }
 }
 
 /// Node 0, with its peers' messages in the hands of the test.
@@ -141,42 +164,68 @@ impl Receiver {
         }
     }
 
-    /// Ticks until `output.pulls[index]` exists.
-    fn run_until_pull(&mut self, index: usize) {
+    /// Ticks until `output.requests[index]` exists.
+    fn run_until_request(&mut self, index: usize) {
         let deadline = self.now + 60 * SECOND;
-        while self.output.pulls.len() <= index {
-            assert!(self.now < deadline, "copy {index} is not requested");
+        while self.output.requests.len() <= index {
+            assert!(self.now < deadline, "request {index} is not sent");
             self.run_for(TICK_INTERVAL, None);
         }
     }
 
-    /// Delivers a further page of the copy that `output.pulls[index]` requested.
+    fn deliver_pieces(&mut self, index: usize, pieces: Vec<CopyPiece>, is_last: bool) {
+        let request = &mut self.output.requests[index];
+        request.is_open &= !is_last;
+        let (node, reply) = (request.node, Reply::Copies { token: request.token, pieces, is_last });
+        self.replica.handle_reply(node, reply, self.now, &mut self.output);
+    }
+
+    /// Delivers a further page of the first log of `output.requests[index]`.
     fn deliver_part(&mut self, index: usize) {
-        self.deliver_page(index, false);
+        let request = &mut self.output.requests[index];
+        let piece = build_piece(&request.logs[0], request.next_page, false);
+        request.next_page += 1;
+        self.deliver_pieces(index, vec![piece], false);
     }
 
-    fn deliver_page(&mut self, index: usize, is_last: bool) {
-        let mut list = Vec::new();
-        patch::encode_difference(0, None, &[1; PAGE_SIZE], &mut list);
-        let Pull { node, token, ref mut splitter, .. } = self.output.pulls[index];
-        for part in splitter.take_parts(vec![list.into()], is_last) {
-            self.replica.handle_reply(
-                node,
-                Reply::Transfer { token, part },
-                self.now,
-                &mut self.output,
-            );
-        }
+    /// Completes each copy of `output.requests[index]` with one page.
+    fn deliver_small_copies(&mut self, index: usize) {
+        let logs = self.output.requests[index].logs.iter();
+        self.deliver_pieces(index, logs.map(|log| build_piece(log, 0, true)).collect(), true);
     }
 
-    /// Completes the copy that `output.pulls[index]` requested with one page.
-    fn deliver_small_copy(&mut self, index: usize) {
-        let mut state = LogState::default();
-        (state.head, state.file_size) = (build_head(9), PAGE_SIZE as u64);
-        let snapshot = Some(Snapshot { state, ..Snapshot::default() });
-        self.output.pulls[index].splitter =
-            TransferSplitter::new(Transfer { snapshot, ..Transfer::default() });
-        self.deliver_page(index, true);
+    fn deliver_refusals(&mut self, index: usize) {
+        let logs = self.output.requests[index].logs.iter();
+        let pieces = logs.map(|log| CopyPiece::new_refusal(log.database)).collect();
+        self.deliver_pieces(index, pieces, true);
+    }
+
+    fn count_requested_logs(&self) -> usize {
+        self.output.requests.iter().map(|request| request.logs.len()).sum()
+    }
+
+    /// Returns the bytes that the peers may still send.
+    fn count_open_bytes(&self) -> usize {
+        self.output.requests.iter().filter(|it| it.is_open).map(|it| it.max_bytes).sum()
+    }
+
+    fn list_paces(&self) -> Vec<bool> {
+        self.output.requests.iter().map(|request| request.is_paced).collect()
+    }
+
+    /// Reports the head of `log` as its host does.
+    fn sync_log(&mut self, log: LogSummary) {
+        let LogSummary { database, head: Head { generation, position }, .. } = log;
+        let (sent_index, durable_index) = (position.index, position.index);
+        let request =
+            Request::Sync { database, config_epoch: 1, generation, sent_index, durable_index };
+        self.replica.handle_request(
+            ConnectionId(2),
+            Role::Host,
+            request,
+            self.now,
+            &mut self.output,
+        );
     }
 
     /// Reports `log` as a peer's comparison does.
@@ -190,74 +239,108 @@ impl Receiver {
 #[test]
 fn copies_that_a_slow_source_serves_in_turn_are_requested_once() {
     let logs: Vec<_> = (0..40).map(|number| build_summary(number, MIB)).collect();
-    let mut receiver = Receiver::start(&logs, &logs);
-    assert_eq!(receiver.output.pulls.len(), 40);
-    // A turn takes 32 s, and neighbouring copies arrive in either order.
-    for index in (0..120).map(|step| (step % 40) ^ 1) {
+    let mut receiver = Receiver::start(&logs, &[]);
+    let request_count = receiver.output.requests.len();
+    assert_eq!(request_count, 8);
+    // A turn takes 32 s, and neighbouring requests are answered in either order.
+    for index in (0..120).map(|step| (step % request_count) ^ 2) {
         receiver.deliver_part(index);
-        receiver.run_for(SECOND * 4 / 5, None);
+        receiver.run_for(SECOND * 2, None);
     }
-    assert_eq!(receiver.output.pulls.len(), 40);
+    assert_eq!(receiver.output.requests.len(), request_count);
 }
 
 #[test]
-fn a_lost_request_is_repeated_while_its_source_delivers_later_ones() {
-    let logs = [build_summary(0, MIB), build_summary(1, MIB)];
-    let mut receiver = Receiver::start(&logs, &logs);
+fn a_lost_request_is_repeated_while_its_source_answers_later_ones() {
+    let logs: Vec<_> = (0..3).map(|number| build_summary(number, 8 * MIB)).collect();
+    let mut receiver = Receiver::start(&logs, &[]);
+    assert_eq!(receiver.output.requests[0].node, receiver.output.requests[2].node);
     for _ in 0..42 {
-        receiver.deliver_part(1);
+        (1..3).for_each(|index| receiver.deliver_part(index));
         receiver.run_for(SECOND / 2, None);
     }
-    assert_eq!(receiver.output.pulls.len(), 3);
-}
-
-/// Returns whether `pull` only cancels the earlier copies of its source.
-fn is_cancellation(pull: &Pull) -> bool {
-    pull.request.head.get_rank() > build_head(u64::MAX).get_rank()
+    let [lost, _, _, repeated] = &receiver.output.requests[..] else { panic!("not four requests") };
+    assert_eq!(lost.logs, repeated.logs);
 }
 
 #[test]
 fn pauses_of_a_source_discard_no_part_of_its_copy() {
     let mut receiver = Receiver::start(&[build_summary(0, 300 * MIB)], &[]);
-    let source = receiver.output.pulls[0].node;
-    for _ in 0..5 {
-        (0..2).for_each(|_| receiver.deliver_part(0));
-        receiver.run_for(SECOND / 2, Some(source));
+    for index in 0..5 {
+        (0..2).for_each(|_| receiver.deliver_part(index));
+        let source = receiver.output.requests[index].node;
+        while receiver.output.requests.len() == index + 1 {
+            assert!(receiver.now < 60 * SECOND, "the other peer is not asked");
+            receiver.run_for(TICK_INTERVAL, Some(source));
+        }
+        let next = &receiver.output.requests[index + 1];
+        assert!(next.node != source && next.logs[0].first_page == Some(2 * index as u32 + 2));
     }
-    receiver.deliver_part(0);
-    let others = &receiver.output.pulls[1..];
-    assert!(!others.is_empty() && others.iter().all(|pull| pull.node != source));
-    // The other peer is asked at a pause, and told to stop when the source continues.
-    assert!(others.chunks(2).all(|it| it.iter().map(is_cancellation).eq([false, true])));
 }
 
 #[test]
-fn a_late_copy_that_another_has_overtaken_is_cancelled() {
-    let mut receiver = Receiver::start(&[build_summary(0, 300 * MIB)], &[]);
+fn late_and_repeated_parts_of_two_sources_complete_one_copy() {
+    let log = build_summary(0, 300 * MIB);
+    let mut receiver = Receiver::start(&[log], &[]);
     receiver.deliver_part(0);
-    receiver.run_for(SECOND, Some(receiver.output.pulls[0].node));
-    (0..3).for_each(|_| receiver.deliver_part(1));
-    receiver.deliver_part(0);
-    let [first, _, cancellation] = &receiver.output.pulls[..] else { panic!("no cancellation") };
-    assert_eq!(cancellation.node, first.node);
-    assert!(cancellation.token > first.token && is_cancellation(cancellation));
+    receiver.run_for(SECOND, Some(receiver.output.requests[0].node));
+    [1, 0, 0, 1, 1].into_iter().for_each(|index| receiver.deliver_part(index));
+    let last = build_piece(&receiver.output.requests[0].logs[0], 4, true);
+    receiver.deliver_pieces(0, vec![last], true);
+    let installed = receiver.replica.get_log(log.database).unwrap();
+    assert_eq!(installed.get_head(), log.head);
+    let view = installed.build_view(log.database, 9);
+    let patches = view.iter_patch_lists().flat_map(|(_, list)| patch::iter_patches(list));
+    assert!(patches.map(|patch| patch.page_index).eq(0..5));
 }
 
 #[test]
 fn a_source_whose_replies_this_node_has_yet_to_read_is_not_silent() {
     let mut receiver = Receiver::start(&[build_summary(0, MIB)], &[]);
-    let source = receiver.output.pulls[0].node;
+    let source = receiver.output.requests[0].node;
     for _ in 0..1000 {
         receiver.replica.record_pending_input(|node| node == source, receiver.now);
         receiver.run_for(TICK_INTERVAL, Some(source));
     }
-    assert_eq!(receiver.output.pulls.len(), 1);
+    assert_eq!(receiver.output.requests.len(), 1);
 }
 
 #[test]
-fn partial_copies_of_an_unknown_size_count_as_whole_files() {
-    let logs: Vec<_> = (0..40).map(|number| build_summary(number, 64 * MIB)).collect();
-    assert_eq!(Receiver::start(&logs, &logs).output.pulls.len(), 2);
+fn a_series_of_small_copies_does_not_admit_every_large_one() {
+    let logs: Vec<_> = (0..20_000).map(|number| build_summary(number, 64 * MIB)).collect();
+    let mut receiver = Receiver::start(&logs, &logs);
+    for index in 0..40 {
+        assert!(receiver.count_open_bytes() <= MAX_OPEN_BYTES, "after request {index}");
+        receiver.run_until_request(index);
+        receiver.deliver_small_copies(index);
+    }
+}
+
+#[test]
+fn full_copies_that_a_host_starts_without_a_size_stay_within_the_credit() {
+    let mut receiver = Receiver::start(&[], &[]);
+    (0..4800).for_each(|number| receiver.sync_log(build_summary(number, 24 * MIB)));
+    assert!((1..=MAX_OPEN_BYTES).contains(&receiver.count_open_bytes()));
+}
+
+#[test]
+fn the_logs_that_exceed_the_credit_of_a_request_are_requested_again_at_once() {
+    let logs: Vec<_> = (0..10).map(|number| build_summary(number, MIB)).collect();
+    let mut receiver = Receiver::start(&logs, &logs);
+    let sent = receiver.output.requests[0].logs.clone();
+    assert_eq!(sent.len(), logs.len());
+    receiver.deliver_pieces(0, vec![build_piece(&sent[0], 0, true)], true);
+    assert_eq!(receiver.output.requests[1].logs, sent[1..]);
+}
+
+#[test]
+fn a_log_for_which_a_host_waits_passes_all_others() {
+    let logs: Vec<_> = (0..20_000).map(|number| build_summary(number, MIB)).collect();
+    let mut receiver = Receiver::start(&logs, &logs);
+    assert!(receiver.count_requested_logs() < logs.len() / 2);
+    let last = *logs.iter().max_by_key(|log| log.database).unwrap();
+    receiver.sync_log(last);
+    assert_eq!(receiver.output.requests.last().unwrap().logs[0].database, last.database);
 }
 
 #[test]
@@ -266,45 +349,31 @@ fn a_large_paced_copy_does_not_block_the_catch_up_of_another_database() {
     let mut receiver = Receiver::start(&[build_summary(0, 140 * MIB)], &[lagging]);
     receiver.compare_log(lagging);
     receiver.run_for(SECOND * 3 / 2, None);
-    let paces: Vec<_> = receiver.output.pulls.iter().map(|pull| pull.request.is_paced).collect();
-    assert_eq!(paces, [true, false]);
+    assert_eq!(receiver.list_paces(), [true, false]);
 }
 
 #[test]
 fn a_full_copy_for_a_recovered_replica_is_paced_until_a_host_uses_the_database() {
     let mut receiver = Receiver::start(&[], &[]);
-    receiver.replica.set_repair_rate(MIB.try_into().unwrap());
+    receiver.replica.set_repair_rate((MIB / 16).try_into().unwrap());
     let logs = [0, 1].map(|number| build_summary(number, 10 * MIB));
     logs.into_iter().for_each(|log| receiver.compare_log(log));
-    receiver.run_for(SECOND * 3 / 2, None);
-    let list_paces = |receiver: &Receiver| -> Vec<_> {
-        receiver.output.pulls.iter().map(|pull| pull.request.is_paced).collect()
-    };
-    assert_eq!(list_paces(&receiver), [true], "the copies ignore the repair rate");
+    receiver.run_until_request(0);
+    assert_eq!(receiver.list_paces(), [true], "the copies ignore the repair rate");
     // One copy is in progress, and the other is queued.
-    for LogSummary { database, head: Head { generation, position }, .. } in logs {
-        let (sent_index, durable_index) = (position.index, position.index);
-        let request =
-            Request::Sync { database, config_epoch: 1, generation, sent_index, durable_index };
-        let Receiver { replica, output, now } = &mut receiver;
-        replica.handle_request(ConnectionId(2), Role::Host, request, *now, output);
-    }
-    assert_eq!(list_paces(&receiver), [true, false, false]);
+    logs.into_iter().for_each(|log| receiver.sync_log(log));
+    assert_eq!(receiver.list_paces(), [true, false, false]);
 }
 
 #[test]
-fn full_copies_that_a_host_starts_without_a_size_stay_within_the_budget() {
+fn paced_requests_stay_within_the_repair_rate() {
     let mut receiver = Receiver::start(&[], &[]);
-    for number in 0..48 {
-        let LogSummary { database, head: Head { generation, position }, .. } =
-            build_summary(number, 24 * MIB);
-        let (sent_index, durable_index) = (position.index, position.index);
-        let request =
-            Request::Sync { database, config_epoch: 1, generation, sent_index, durable_index };
-        let Receiver { replica, output, now } = &mut receiver;
-        replica.handle_request(ConnectionId(2), Role::Host, request, *now, output);
-    }
-    assert_eq!(receiver.output.pulls.len(), 4);
+    receiver.replica.set_repair_rate(MIB.try_into().unwrap());
+    (0..10).for_each(|number| receiver.compare_log(build_summary(number, 10 * MIB)));
+    receiver.run_until_request(0);
+    receiver.run_for(SECOND / 2, None);
+    let byte_count = receiver.count_open_bytes() as u64;
+    assert!((MIB / 2..=MIB * 3 / 4).contains(&byte_count), "{byte_count}");
 }
 
 #[test]
@@ -315,22 +384,14 @@ fn a_copy_outlasts_requests_that_this_node_is_slow_to_send() {
         let mut request_time = receiver.now;
         while receiver.now < request_time + delay {
             assert!(receiver.now < 30 * SECOND, "no request lasts {delay:?}");
-            let pull_count = receiver.output.pulls.len();
+            let request_count = receiver.output.requests.len();
             // The source has not received the request yet. The other peer answers earlier pings.
-            receiver.run_for(TICK_INTERVAL, Some(receiver.output.pulls[pull_count - 1].node));
-            if receiver.output.pulls.len() > pull_count {
+            receiver.run_for(TICK_INTERVAL, Some(receiver.output.requests[request_count - 1].node));
+            if receiver.output.requests.len() > request_count {
                 request_time = receiver.now;
             }
         }
     }
-}
-
-#[test]
-fn one_small_copy_does_not_admit_every_large_one() {
-    let logs: Vec<_> = (0..80).map(|number| build_summary(number, 64 * MIB)).collect();
-    let mut receiver = Receiver::start(&logs, &logs);
-    receiver.deliver_small_copy(0);
-    assert_eq!(receiver.output.pulls.len(), 6);
 }
 
 #[test]
@@ -339,8 +400,8 @@ fn a_log_whose_copies_do_not_fit_stays_incomplete() {
     receiver.output.copy_limit_bytes = Some(1);
     receiver.compare_log(build_summary(0, MIB));
     for index in 0..10 {
-        receiver.run_until_pull(index);
-        receiver.deliver_page(index, true);
+        receiver.run_until_request(index);
+        receiver.deliver_small_copies(index);
         assert_ne!(receiver.replica.list_incomplete_shards(), [], "after copy {index}");
         assert!(receiver.replica.is_voter_waiting_for_disk_space());
     }
@@ -352,13 +413,12 @@ fn a_repair_that_does_not_fit_mostly_asks_for_records_until_space_returns() {
     receiver.replica.report_page_condition(build_summary(0, MIB).database, PageCondition::Damaged);
     let count_full_copies = |receiver: &mut Receiver, indexes: Range<usize>| {
         let is_full_copy = |index: &usize| {
-            receiver.run_until_pull(*index);
-            let Pull { request, splitter, .. } = &mut receiver.output.pulls[*index];
-            let is_full = request.head == Head::default();
-            if !is_full {
-                *splitter = TransferSplitter::new(Transfer::default());
+            receiver.run_until_request(*index);
+            let is_full = receiver.output.requests[*index].logs[0].since_index == 0;
+            match is_full {
+                true => receiver.deliver_small_copies(*index),
+                false => receiver.deliver_refusals(*index),
             }
-            receiver.deliver_page(*index, true);
             is_full
         };
         indexes.filter(is_full_copy).count()
@@ -369,17 +429,18 @@ fn a_repair_that_does_not_fit_mostly_asks_for_records_until_space_returns() {
     assert_eq!(count_full_copies(&mut receiver, 40..41), 1);
 }
 
-/// Interrupts a copy six times, and returns the longest time until it was requested again.
+/// Interrupts a copy six times, and returns the longest time until it continued.
 fn measure_longest_interruption(is_connection_closed: bool) -> Duration {
     let mut receiver = Receiver::start(&[build_summary(0, 300 * MIB)], &[]);
     let interrupt_copy = |index: usize| {
         receiver.deliver_part(index);
-        let (node, now) = (receiver.output.pulls[index].node, receiver.now);
+        let (node, now) = (receiver.output.requests[index].node, receiver.now);
         receiver.replica.handle_link(node, false, now, &mut receiver.output);
         if is_connection_closed {
             receiver.replica.handle_closed_connection(node, now, &mut receiver.output);
         }
-        receiver.run_until_pull(index + 1);
+        receiver.run_until_request(index + 1);
+        assert_eq!(receiver.output.requests[index + 1].next_page, index as u32 + 1);
         receiver.replica.handle_link(node, true, receiver.now, &mut receiver.output);
         receiver.now - now
     };
@@ -400,20 +461,18 @@ fn a_copy_that_was_often_interrupted_leaves_a_source_that_has_lost_power() {
 fn a_closed_connection_ends_no_copy_from_another_peer() {
     let mut receiver = Receiver::start(&[build_summary(0, 300 * MIB)], &[]);
     receiver.deliver_part(0);
-    receiver.run_for(SECOND, Some(receiver.output.pulls[0].node));
+    receiver.run_for(SECOND, Some(receiver.output.requests[0].node));
     receiver.deliver_part(1);
     let Receiver { replica, output, now } = &mut receiver;
-    let nodes = [output.pulls[0].node, output.pulls[1].node];
+    let nodes = [output.requests[0].node, output.requests[1].node];
     nodes.into_iter().for_each(|node| replica.handle_link(node, false, *now, output));
     replica.handle_closed_connection(nodes[0], *now, output);
-    replica.handle_link(nodes[0], true, *now, output);
-    receiver.run_for(SECOND, Some(nodes[1]));
-    receiver.replica.handle_link(nodes[1], true, receiver.now, &mut receiver.output);
+    replica.handle_link(nodes[1], true, *now, output);
     receiver.deliver_part(1);
     receiver.run_for(SECOND / 10, None);
-    let pulls = &receiver.output.pulls;
-    assert_eq!(pulls.iter().filter(|pull| pull.node == nodes[1]).count(), 1);
-    assert!(is_cancellation(&pulls[pulls.len() - 1]), "the copy has not continued");
+    assert_eq!(receiver.output.requests.len(), 2);
+    let [(_, byte_count)] = receiver.replica.list_partial_copies()[..] else { panic!("no copy") };
+    assert_eq!(byte_count / PAGE_SIZE as u64, 3);
 }
 
 #[test]
@@ -421,43 +480,20 @@ fn a_log_stays_incomplete_until_each_peer_has_answered_that_it_has_nothing() {
     for stalled_peers in [&PEERS[..], &PEERS[..1], &PEERS[1..]] {
         let mut receiver = Receiver::start(&[], &[build_summary(0, MIB)]);
         receiver.compare_log(build_summary(0, MIB));
-        let deliver_nothing = |receiver: &mut Receiver, index: usize| {
-            let Receiver { replica, output, now } = receiver;
-            let Pull { node, token, .. } = output.pulls[index];
-            let reason = "it does not hold the database".to_owned();
-            replica.handle_reply(
-                node,
-                Reply::Unavailable { nonce: 0, token, reason },
-                *now,
-                output,
-            );
-        };
         for index in 0..12 {
-            receiver.run_until_pull(index);
-            if !stalled_peers.contains(&receiver.output.pulls[index].node) {
-                deliver_nothing(&mut receiver, index);
+            receiver.run_until_request(index);
+            if !stalled_peers.contains(&receiver.output.requests[index].node) {
+                receiver.deliver_refusals(index);
             }
             assert_ne!(receiver.replica.list_incomplete_shards(), [], "after copy {index}");
         }
         let is_complete = (12..14).any(|index| {
-            receiver.run_until_pull(index);
-            deliver_nothing(&mut receiver, index);
+            receiver.run_until_request(index);
+            receiver.deliver_refusals(index);
             receiver.replica.list_incomplete_shards().is_empty()
         });
         assert!(is_complete, "{stalled_peers:?}");
     }
-}
-
-/// A known bug: no request or first part gives the size of a partial copy.
-#[test]
-#[should_panic(expected = "copies of 64 MiB are in progress")]
-fn a_series_of_small_copies_does_not_admit_every_large_one() {
-    const SMALL_COUNT: usize = 4;
-    let logs: Vec<_> = (0..80).map(|number| build_summary(number, 64 * MIB)).collect();
-    let mut receiver = Receiver::start(&logs, &logs);
-    (0..SMALL_COUNT).for_each(|index| receiver.deliver_small_copy(index));
-    let count = receiver.output.pulls.len() - SMALL_COUNT;
-    assert!(count <= 8, "{count} copies of 64 MiB are in progress");
 }
 
 #[test]

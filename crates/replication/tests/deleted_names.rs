@@ -10,7 +10,7 @@ use pagegate_protocol::{
     Request, Role, codec,
 };
 use pagegate_replication::replica::{
-    Change, ConnectionId, LogChange, ReadKind, ReadTask, Replica, ReplicaOutput, TICK_INTERVAL,
+    Change, ConnectionId, CopyTask, LogChange, ReadTask, Replica, ReplicaOutput, TICK_INTERVAL,
 };
 
 const NAME_COUNT: u64 = 320_000;
@@ -50,10 +50,13 @@ impl ReplicaOutput for Network {
         self.send(node.0 as usize, codec::encode(request).len(), Message::Request(request.clone()));
     }
 
-    fn start_read(&mut self, ReadTask { connection, token, kind, .. }: ReadTask) {
-        let ReadKind::Transfer(transfer, _) = kind else { unreachable!("no host reads") };
-        for part in transfer.into_parts() {
-            self.send_reply(connection, &Reply::Transfer { token, part });
+    fn start_read(&mut self, _: ReadTask) {
+        unreachable!("no host reads");
+    }
+
+    fn start_copy(&mut self, task: CopyTask) {
+        for reply in task.build_replies(|_, _, _| Some(vec![(Vec::new(), None)])) {
+            self.send_reply(task.connection, &reply);
         }
     }
 

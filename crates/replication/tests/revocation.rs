@@ -7,7 +7,9 @@ use pagegate_protocol::access::HostIdentity;
 use pagegate_protocol::{
     ClusterMap, Incarnations, MapError, MemberState, NodeId, NodeInfo, Reply, Request, ShardId,
 };
-use pagegate_replication::replica::{Change, ConnectionId, ReadTask, Replica, ReplicaOutput};
+use pagegate_replication::replica::{
+    Change, ConnectionId, CopyTask, ReadTask, Replica, ReplicaOutput,
+};
 
 const NONCE: u64 = 77;
 const PEERS: [NodeId; 2] = [NodeId(1), NodeId(2)];
@@ -27,6 +29,8 @@ impl ReplicaOutput for Output {
     }
 
     fn start_read(&mut self, _: ReadTask) {}
+
+    fn start_copy(&mut self, _: CopyTask) {}
 
     fn is_overloaded(&self) -> bool {
         false

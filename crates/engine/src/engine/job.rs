@@ -5,7 +5,9 @@ use std::sync::atomic::AtomicU64;
 use std::time::Duration;
 
 use pagegate_protocol::{DatabaseId, DigestAnswer, PageSelection, Reply};
-use pagegate_replication::replica::{ConnectionId, Pace, PageView, PatchGroup, ReadKind, ReadTask};
+use pagegate_replication::replica::{
+    ConnectionId, CopyPlan, CopyTask, Pace, PageView, PatchGroup, ReadKind, ReadTask,
+};
 
 use super::commit::{Commit, remove_unused_file};
 use super::compaction::SweepKind;
@@ -14,8 +16,8 @@ use super::scrub::ScrubbedEntry;
 use super::transfer::{Recipient, TransferTask};
 use crate::disk::{DiskPace, PaceSuspension, Sleep};
 use crate::pages::{
-    self, ALL_PAGES, Entry, Fold, FoldResult, IndexCache, Merge, MergeResult, PageError, Source,
-    StoredView, WrittenFile,
+    self, ALL_PAGES, Entry, Fold, FoldResult, IndexCache, Merge, MergeResult, PageError,
+    ReadResult, Source, StoredView, WrittenFile,
 };
 use crate::{Directory, StorageError};
 
@@ -27,6 +29,8 @@ pub(super) enum Task {
     /// With the entry whose layers are beneath the view's patches.
     Read(ReadTask, Option<Arc<Entry>>),
     Transfer(Box<TransferTask>),
+    /// With the entry of each plan that has a snapshot.
+    Copy(CopyTask, Vec<Option<Arc<Entry>>>),
     /// The digest of the node's own pages, for the comparison with this token.
     Digest(u64, PageView, Option<Arc<Entry>>),
     /// Opens the layers of a database whose read failed, to learn whether the error has ended.
@@ -45,11 +49,10 @@ pub(super) enum Task {
 
 impl Task {
     pub fn from_read(task: ReadTask, entry: Option<Arc<Entry>>, slice_page_count: usize) -> Self {
-        let ReadTask { connection, token, view, kind: ReadKind::Transfer(transfer, pace) } = task
-        else {
+        let ReadTask { connection, token, view, kind: ReadKind::Transfer(transfer) } = task else {
             return Self::Read(task, entry);
         };
-        let recipient = Recipient { connection, token, pace };
+        let recipient = Recipient { connection, token };
         Self::Transfer(
             TransferTask::new(recipient, *transfer, (view, entry), slice_page_count).into(),
         )
@@ -81,9 +84,8 @@ pub struct Job {
 #[derive(Clone, Copy, Debug)]
 pub struct TransferInfo {
     pub connection: ConnectionId,
+    /// The first of its databases.
     pub database: DatabaseId,
-    /// The token of the request.
-    pub token: u64,
     pub pace: Pace,
     /// The memory that the job holds while it waits.
     pub held_bytes: usize,
@@ -106,6 +108,7 @@ pub(super) enum Outcome {
         copy_number: u64,
         result: Result<(), PageError>,
     },
+    Copy(Vec<ReadResult>),
     /// A transfer that has more slices.
     Slice(Box<TransferTask>),
     Digest {
@@ -176,7 +179,7 @@ impl Job {
     pub fn get_class(&self) -> JobClass {
         let task = match &self.task {
             Task::Read(task, _) => task,
-            Task::Digest(..) | Task::Transfer(_) => return JobClass::Bulk,
+            Task::Digest(..) | Task::Transfer(_) | Task::Copy(..) => return JobClass::Bulk,
             _ => return JobClass::Maintenance,
         };
         let selection = match &task.kind {
@@ -192,17 +195,23 @@ impl Job {
         }
     }
 
-    /// Returns `None` unless the job reads a slice of a transfer.
+    /// Returns `None` unless the job reads copies for a peer, or a slice of an export.
     pub fn describe_transfer(&self) -> Option<TransferInfo> {
-        let Task::Transfer(task) = &self.task else { return None };
-        let Recipient { connection, token, pace } = task.recipient;
-        Some(TransferInfo {
-            database: task.view.database,
-            connection,
-            token,
-            pace,
-            held_bytes: task.splitter.count_record_bytes(),
-        })
+        match &self.task {
+            Task::Transfer(task) => Some(TransferInfo {
+                connection: task.recipient.connection,
+                database: task.view.database,
+                pace: Pace::Urgent,
+                held_bytes: task.splitter.count_record_bytes(),
+            }),
+            Task::Copy(CopyTask { connection, pace, plans, .. }, _) => Some(TransferInfo {
+                connection: *connection,
+                database: plans[0].database,
+                pace: *pace,
+                held_bytes: plans.iter().map(CopyPlan::count_record_bytes).sum(),
+            }),
+            _ => None,
+        }
     }
 
     pub fn is_scrub(&self) -> bool {
@@ -249,7 +258,7 @@ impl Job {
                 Outcome::Read { database, copy_number, result: pass_on_fatal(result)? }
             }
             Task::Transfer(mut task) => {
-                let Recipient { connection, token, .. } = task.recipient;
+                let Recipient { connection, token } = task.recipient;
                 let result = (task.read_slice(directory, &context.cache))
                     .map(|replies| replies.into_iter().for_each(|reply| send(connection, reply)))
                     .inspect_err(|error| {
@@ -263,6 +272,14 @@ impl Job {
                     Ok(()) if !task.splitter.is_finished() => Outcome::Slice(task),
                     result => Outcome::Read { database, copy_number, result },
                 }
+            }
+            Task::Copy(task, entries) => {
+                let (replies, results) =
+                    pages::read_copies(directory, &context.cache, &task, &entries);
+                replies.into_iter().for_each(|reply| send(task.connection, reply));
+                let check =
+                    |(id, copy_number, result)| Ok((id, copy_number, pass_on_fatal(result)?));
+                Outcome::Copy(results.into_iter().map(check).collect::<Result<_, StorageError>>()?)
             }
             Task::Digest(token, view, entry) => {
                 let result =

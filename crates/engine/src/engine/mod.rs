@@ -27,7 +27,7 @@ use std::time::Duration;
 
 use pagegate_protocol::DatabaseId;
 use pagegate_replication::instrumentation::{Bug, count_branch, has_bug};
-use pagegate_replication::replica::{PageCondition, PageVerdict, PageView, Replica};
+use pagegate_replication::replica::{CopyPlan, PageCondition, PageVerdict, PageView, Replica};
 
 pub use self::checkpoint::is_space_scarce;
 use self::checkpoint::{Checkpointer, RETRY_INTERVAL};
@@ -188,6 +188,16 @@ impl Engine {
             let guard = Some(self.inventory.take_guard());
             let task = Task::from_read(task, entry, self.options.transfer_slice_page_count);
             self.reads.push_back(Job { task, _guard: guard, pace: None });
+        }
+        for task in outbox.copies.drain(..) {
+            let find_layers = |plan: &CopyPlan| self.find_layers(&plan.snapshot.as_ref()?.view);
+            let entries = task.plans.iter().map(find_layers).collect();
+            let guard = Some(self.inventory.take_guard());
+            self.reads.push_back(Job {
+                task: Task::Copy(task, entries),
+                _guard: guard,
+                pace: None,
+            });
         }
     }
 
@@ -380,6 +390,13 @@ impl Engine {
         match outcome {
             Outcome::Read { database, copy_number, result } => {
                 self.handle_read(database, copy_number, result, replica, now);
+            }
+            Outcome::Copy(mut results) => {
+                // A success ends the report of an error, so the errors come last.
+                results.sort_by_key(|(.., result)| result.is_err());
+                for (database, copy_number, result) in results {
+                    self.handle_read(database, copy_number, result, replica, now);
+                }
             }
             Outcome::Slice(task) => {
                 self.reads.push_back(Job { task: Task::Transfer(task), _guard: None, pace: None });

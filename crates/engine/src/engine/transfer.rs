@@ -1,4 +1,4 @@
-//! A copy of a log for a peer or an export. It is read in slices, one job for each, so the node holds
+//! A copy of a log for an export. It is read in slices, one job for each, so the node holds
 //! a bounded part of it however large the database is.
 //!
 //! All slices read the same layers. The first job opens their files, so a slow receiver delays the
@@ -9,7 +9,7 @@ use std::sync::Arc;
 
 use pagegate_protocol::{Reply, Transfer, TransferSplitter};
 use pagegate_replication::instrumentation::{Bug, count_branch, has_bug};
-use pagegate_replication::replica::{ConnectionId, Pace, PageView};
+use pagegate_replication::replica::{ConnectionId, PageView};
 
 use crate::pages::{Entry, FileId, IndexCache, PageError, Source, StoredView};
 use crate::{DataFile, Directory};
@@ -19,7 +19,6 @@ use crate::{DataFile, Directory};
 pub(super) struct Recipient {
     pub connection: ConnectionId,
     pub token: u64,
-    pub pace: Pace,
 }
 
 /// What remains of a transfer.

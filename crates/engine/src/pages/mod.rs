@@ -14,6 +14,7 @@
 //! check just as a flipped bit does.
 
 mod changes;
+mod copy;
 mod entry;
 mod extent;
 mod fold;
@@ -27,6 +28,7 @@ mod tail;
 #[cfg(test)]
 mod tests;
 
+pub(crate) use self::copy::{ReadResult, read_copies};
 pub(crate) use self::entry::{BASE_LEVEL, Entry, Layer, MAX_COUNTER, TailExtent};
 pub(crate) use self::extent::{Extent, FileId, FileKind, compute_extent_checksum};
 pub(crate) use self::fold::{Fold, FoldResult, run_folds};

@@ -46,7 +46,9 @@ impl<'a> Source<'a> {
     /// left for [`Self::read`] to repeat, which attributes it to the right database.
     pub fn preload<'e>(&mut self, extents: impl IntoIterator<Item = &'e Extent>) {
         let small = extents.into_iter().filter(|extent| extent.length <= MAX_PRELOADED_BYTES);
-        let mut extents: Vec<_> = small.collect();
+        let is_absent =
+            |extent: &&Extent| self.find_preloaded(extent.file, extent.get_range()).is_none();
+        let mut extents: Vec<_> = small.filter(is_absent).collect();
         extents.sort_unstable_by_key(|extent| (extent.file, extent.offset));
         let are_neighbours = |left: &&Extent, right: &&Extent| {
             left.file == right.file && right.offset <= left.get_range().end + MAX_SKIPPED_BYTES
@@ -59,12 +61,16 @@ impl<'a> Source<'a> {
         }
     }
 
+    fn find_preloaded(&self, file: FileId, range: Range<u64>) -> Option<Bytes> {
+        let (&(_, start), bytes) =
+            self.preloaded.range((file, 0)..=(file, range.start)).next_back()?;
+        (range.end - start <= bytes.len() as u64)
+            .then(|| bytes.slice((range.start - start) as usize..(range.end - start) as usize))
+    }
+
     pub fn read(&mut self, file: FileId, range: Range<u64>) -> Result<Bytes, StorageError> {
-        let candidate = self.preloaded.range((file, 0)..=(file, range.start)).next_back();
-        if let Some((&(_, start), bytes)) = candidate
-            && range.end - start <= bytes.len() as u64
-        {
-            return Ok(bytes.slice((range.start - start) as usize..(range.end - start) as usize));
+        if let Some(bytes) = self.find_preloaded(file, range.clone()) {
+            return Ok(bytes);
         }
         let kept_file = self.kept_files.iter().find(|(id, _)| *id == file);
         let (_, open_file) = match (kept_file, self.open_file.take().filter(|(id, _)| *id == file))

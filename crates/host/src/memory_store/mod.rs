@@ -14,7 +14,7 @@ use pagegate_protocol::{
     Reply, Request, Role, codec,
 };
 use pagegate_replication::replica::{
-    Change, ConnectionId, ReadTask, Replica, ReplicaOutput, TICK_INTERVAL,
+    Change, ConnectionId, CopyTask, ReadTask, Replica, ReplicaOutput, TICK_INTERVAL,
 };
 use pagegate_transport::{Link, LinkEvent};
 use parking_lot::Mutex;
@@ -78,6 +78,11 @@ impl ReplicaOutput for Network {
     fn start_read(&mut self, task: ReadTask) {
         let connection = task.connection;
         reads::build_replies(task).iter().for_each(|reply| self.send_reply(connection, reply));
+    }
+
+    fn start_copy(&mut self, task: CopyTask) {
+        let replies = task.build_replies(|_, plan, _| Some(vec![reads::read_snapshot(plan)]));
+        replies.iter().for_each(|reply| self.send_reply(task.connection, reply));
     }
 
     fn is_overloaded(&self) -> bool {

@@ -5,7 +5,9 @@ use std::collections::BTreeSet;
 use bytes::Bytes;
 use pagegate_protocol::patch::{self, Patch};
 use pagegate_protocol::{Changes, FetchedPage, PageSelection, Reply, count_pages};
-use pagegate_replication::replica::{ChangePlan, PageView, ReadKind, ReadTask};
+use pagegate_replication::replica::{
+    ChangePlan, PageRange, PageView, ReadKind, ReadTask, SnapshotPlan,
+};
 
 /// An open returns this many pages from the start of the file.
 const HOT_PAGE_COUNT: u32 = 48;
@@ -20,7 +22,7 @@ pub(super) fn build_replies(ReadTask { token, view, kind, .. }: ReadTask) -> Vec
             vec![Reply::Changes { nonce, token, changes: Box::new(complete_changes(&view, *plan)) }]
         }
         // Only a deleted database, which has no pages, is transferred as a snapshot.
-        ReadKind::Transfer(transfer, _) => {
+        ReadKind::Transfer(transfer) => {
             transfer.into_parts().into_iter().map(|part| Reply::Transfer { token, part }).collect()
         }
         ReadKind::Digest { .. } => unreachable!("no page comes from format 1"),
@@ -48,6 +50,16 @@ fn read_pages(view: &PageView, selection: &PageSelection) -> Vec<FetchedPage> {
         FetchedPage { page_index, checksum: last.checksum, bytes: Bytes::copy_from_slice(&page) }
     };
     page_indexes.range(..count_pages(view.file_size)).map(read_page).collect()
+}
+
+/// Returns each remaining page whole, which applies on any earlier state.
+pub(super) fn read_snapshot(SnapshotPlan { view, first_page, .. }: &SnapshotPlan) -> PageRange {
+    let mut list = Vec::new();
+    for page_index in *first_page..count_pages(view.file_size) {
+        let patches = list_patches(view, page_index);
+        patch::merge_page_patches(patches.iter().map(|(_, patch)| *patch), &mut list);
+    }
+    (vec![list.into()], None)
 }
 
 fn complete_changes(view: &PageView, plan: ChangePlan) -> Changes {

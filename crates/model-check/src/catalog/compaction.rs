@@ -9,6 +9,7 @@ pub fn list_small() -> Vec<Scenario> {
         build_fold_takeover(),
         build_fold_reads(),
         build_partial_snapshot(),
+        build_resumed_snapshot(),
         build_full_snapshot(),
         build_page_damage(),
     ]
@@ -19,7 +20,9 @@ pub fn list_large() -> Vec<Scenario> {
     (takeover.budget.capture_count, takeover.hosts[1].commit_count) = (2, 1);
     let mut partial = Scenario { name: "partial-snapshot-large", ..build_partial_snapshot() };
     (partial.faulty_nodes, partial.budget.node_timeout_count) = (ALL_NODES, 1);
-    vec![takeover, partial]
+    let mut resumed = Scenario { name: "resumed-snapshot-large", ..build_resumed_snapshot() };
+    (resumed.budget.reconnect_count, resumed.budget.duplicate_count) = (1, 0);
+    vec![takeover, partial, resumed]
 }
 
 /// Any node folds at any time during a takeover.
@@ -57,6 +60,22 @@ fn build_partial_snapshot() -> Scenario {
         "catch-up: partial snapshot installed",
         "catch-up: buffered record appended",
         "model: records folded",
+    ];
+    scenario
+}
+
+/// Node 2 copies one page or record with each request, while its sources fold and the owner commits. Any
+/// message can arrive twice.
+fn build_resumed_snapshot() -> Scenario {
+    let mut scenario = build_base("resumed-snapshot", &[plan_writer(1, 4, ALL_NODES)]);
+    scenario.setup.extend([Commit { host: 0, nodes: &[0, 1] }; 2]);
+    scenario.setup.extend([Checkpoint { node: 0 }, Checkpoint { node: 1 }]);
+    scenario.budget = Budget { capture_count: 1, duplicate_count: 1, ..Budget::default() };
+    scenario.copy_request_bytes = 1;
+    scenario.goals = branch_goals![
+        "copy: pass continued at a later state",
+        "copy: changed pages fetched again",
+        "catch-up: partial snapshot installed",
     ];
     scenario
 }

@@ -53,6 +53,7 @@ fn build_base(name: &'static str, hosts: &[HostPlan]) -> Scenario {
         may_delete_retired_logs: false,
         copied_node: None,
         max_incarnation: u32::MAX,
+        copy_request_bytes: u64::MAX,
         hosts: hosts.to_vec(),
         setup: vec![Open { host: 0, nodes: ALL_NODES }, Commit { host: 0, nodes: ALL_NODES }],
         goals: branch_goals!["model: ticket resolved"],

@@ -10,7 +10,7 @@ use pagegate_protocol::{
     ClusterId, ClusterMap, DatabaseName, NodeId, NodeInfo, Position, Reply, Request, Role, ShardId,
 };
 use pagegate_replication::replica::{
-    Change, ConnectionId, Log, ReadKind, ReadTask, Replica, ReplicaOutput, ShardRecord,
+    Change, ConnectionId, CopyTask, Log, ReadTask, Replica, ReplicaOutput, ShardRecord,
 };
 use rustc_hash::FxBuildHasher;
 
@@ -111,10 +111,13 @@ impl ReplicaOutput for Output<'_> {
         self.messages.push_back((self.node, node.0 as usize, Payload::Request(request.clone())));
     }
 
-    fn start_read(&mut self, ReadTask { connection, token, kind, .. }: ReadTask) {
-        let ReadKind::Transfer(transfer, _) = kind else { unreachable!("only peers read") };
-        for part in transfer.into_parts() {
-            self.send_reply(connection, &Reply::Transfer { token, part });
+    fn start_read(&mut self, _: ReadTask) {
+        unreachable!("only peers read");
+    }
+
+    fn start_copy(&mut self, task: CopyTask) {
+        for reply in task.build_replies(|_, _, _| unreachable!("no log is folded")) {
+            self.send_reply(task.connection, &reply);
         }
     }
 

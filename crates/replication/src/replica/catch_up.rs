@@ -3,8 +3,16 @@
 //! While a copy is in progress, the host's newer records wait in a buffer, so one copy suffices
 //! however fast the head moves.
 //!
-//! Full copies for a joining, empty or damaged replica are *paced*, unless a peer is down and hosts
-//! therefore depend on this replica. So is that of a missed database, until a host uses it. The source limits the rate of the other copies; see
+//! ```text
+//! Waiting --> Queued --> Requested --> complete
+//!    ^          ^-----------+    more remains, or the source has failed
+//!    +----------------------+    the source had nothing
+//! ```
+//!
+//! [`copy_requests`](super::copy_requests) sends the queued copies, and
+//! [`copy_replies`](super::copy_replies) installs them. Full copies for a joining, empty or damaged
+//! replica are *paced*, unless a peer is down and hosts therefore depend on this replica. So is that of
+//! a missed database, until a host uses it. The source limits the rate of the other copies; see
 //! [`Pace`](super::Pace).
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
@@ -12,43 +20,40 @@ use std::num::NonZeroU64;
 use std::time::Duration;
 
 use pagegate_protocol::{
-    DatabaseId, Generation, NodeId, Rank, Record, RecordKind, RoundTrip, Transfer,
-    TransferAssembler,
+    CopyAssembler, DatabaseId, Generation, NodeId, Rank, Record, RecordKind, RoundTrip,
+    count_record_bytes,
 };
 
+use super::copy_queue::{CopyQueue, Group};
+use super::copy_replies::CopyReply;
 use super::copy_sources::CopySources;
 use super::database::{Database, Placement};
-use super::{LogChange, ReplicaOutput};
+use super::{Databases, LogChange, ReplicaOutput};
 use crate::instrumentation::count_branch;
 
-/// The estimated bytes of the paced copies in progress, and those of all others.
-const PULL_BUDGET_BYTES: u64 = 128 << 20;
 /// The failed copies after which a target is dropped. Its records may have reached no peer.
 pub(super) const MAX_TARGET_FAILURES: u32 = 6;
 /// The limits of buffered records, for the node and for one database.
 const MAX_BUFFERED_BYTES: usize = 256 << 20;
 const MAX_BUFFERED_RECORDS: usize = 1024;
-const MAX_ABANDONED_COUNT: usize = 1024;
+/// What a copy of changes is assumed to take, until some have arrived.
+const INITIAL_COPY_BYTES: u64 = 16 << 10;
 /// The least time for which a log that lags behind a peer waits for each of the host's records.
 const LAG_GRACE_PERIOD: Duration = Duration::from_secs(1);
 
-#[derive(Clone, Debug, PartialEq, Eq, Hash)]
-pub(super) struct Pull {
-    pub token: u64,
-    pub node: NodeId,
-    pub cost_bytes: u64,
-    pub assembler: TransferAssembler,
-    pub last_part: Duration,
-    /// The newest token of this node when the copy was requested, or last received a part.
-    pub last_part_token: u64,
-    /// When the source was first found to have delivered a copy with a newer token than that.
-    pub overtaken_since: Option<Duration>,
-    pub part_count: u32,
-    pub is_paced: bool,
-    /// Whether the copy's size is unknown, because it applies on stored pages or no peer has reported it.
-    pub is_partial: bool,
-    /// The whole transfer, while the node is too overloaded to write it.
-    pub deferred: Option<Transfer>,
+/// What the next copy of a log waits for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub(super) enum Schedule {
+    Waiting(Duration),
+    Queued(Group),
+    /// With the token of the request.
+    Requested(u64),
+}
+
+impl Default for Schedule {
+    fn default() -> Self {
+        Self::Waiting(Duration::ZERO)
+    }
 }
 
 /// Why and how one log is catching up.
@@ -67,16 +72,23 @@ pub(super) struct CatchUp {
     pub awaited_disk_bytes: Option<u64>,
     /// Records of one generation that arrived after a gap, by index, with their durable index.
     buffer: BTreeMap<u64, (Record, u64)>,
-    pub pull: Option<Pull>,
-    /// An earlier copy that is overdue; see [`pull_timeouts`](super::pull_timeouts).
-    pub suspended: Option<Pull>,
+    /// Only [`Copies::set_schedule`] changes it.
+    pub schedule: Schedule,
+    /// The token of its first request.
+    pub first_token: Option<u64>,
+    /// The pieces that are not installed yet.
+    pub assembler: Option<Box<CopyAssembler>>,
+    /// What the open request has achieved, once it has answered for this log.
+    pub has_progressed: Option<bool>,
+    /// Whether a host has asked for records that the log lacks.
+    pub is_awaited: bool,
+    /// Whether the log was empty at a request, so that all its copies together are a full one.
+    pub was_empty: bool,
     /// Whether only a comparison found the lag, less than `LAG_GRACE_PERIOD` ago.
     pub is_unconfirmed: bool,
     /// If only comparisons found the lag, the time since which the host's next record is awaited.
     /// A copy of records that are queued on a slow link would slow that link further.
     awaited_since: Option<Duration>,
-    pub is_queued: bool,
-    pub next_pull: Duration,
     pub failure_count: u32,
     /// The failures that must still follow before `target` may be dropped. A timeout does not show
     /// that its peer lacks the records, so each peer must answer after it.
@@ -85,34 +97,31 @@ pub(super) struct CatchUp {
 
 /// The node-wide state of catch-up.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
-pub(super) struct Pulls {
+pub(super) struct Copies {
     /// The databases that have a [`CatchUp`].
     pub lagging: BTreeSet<DatabaseId>,
-    /// Those of them that may be neither queued nor in progress. A tick visits only these.
-    pub waiting: BTreeSet<DatabaseId>,
+    /// Those of them that have an assembler.
+    pub begun: BTreeSet<DatabaseId>,
+    /// Those that are [`Schedule::Waiting`].
+    timers: BTreeSet<(Duration, DatabaseId)>,
+    pub queue: CopyQueue,
     pub sources: CopySources,
-    pub queue: VecDeque<DatabaseId>,
-    /// The copies that wait for `next_paced_pull`.
-    pub paced_queue: VecDeque<DatabaseId>,
-    pub next_paced_pull: Duration,
+    /// The replies that wait while the node is too overloaded to write them. They keep their credit.
+    pub deferred_replies: VecDeque<(NodeId, CopyReply)>,
+    /// The time up to which the paced requests have used the repair rate.
+    pub next_paced_time: Duration,
     pub repair_bytes_per_s: Option<NonZeroU64>,
-    pub by_token: BTreeMap<u64, DatabaseId>,
-    /// The estimated bytes of the copies in progress, by `Pull::is_paced`. A slow paced copy thus
-    /// delays none for which a host waits.
-    pub cost_bytes: [u64; 2],
-    /// What recent partial copies took, while any log lags.
-    pub partial_copy_bytes: Option<u64>,
-    /// The copies that were given up and that their sources may still send, by token.
-    pub abandoned: BTreeMap<u64, DatabaseId>,
+    /// What recent copies took, while any log lags.
+    mean_bytes: Option<u64>,
     buffered_bytes: usize,
     /// The time that lagging logs have waited for their hosts' records.
     append_delay: RoundTrip,
 }
 
 impl CatchUp {
-    /// Returns whether the host's records in flight may still end the lag, given `grace_period`.
-    pub fn awaits_host(&self, grace_period: Duration, now: Duration) -> bool {
-        self.awaited_since.is_some_and(|time| now < time + grace_period)
+    /// Returns until when the host's records in flight may still end the lag, given `grace_period`.
+    pub fn get_grace_end(&self, grace_period: Duration) -> Option<Duration> {
+        self.awaited_since.map(|time| time + grace_period)
     }
 
     /// Returns whether only comparisons found the lag, so that no host waits for the copy.
@@ -140,11 +149,13 @@ impl CatchUp {
     }
 }
 
-fn count_record_bytes(record: &Record) -> usize {
-    size_of::<Record>() + record.patches.len()
+impl Databases {
+    pub fn find_catch_up(&mut self, id: DatabaseId) -> Option<&mut CatchUp> {
+        self.get_mut(&id)?.catch_up.as_deref_mut()
+    }
 }
 
-impl Pulls {
+impl Copies {
     /// Records that a record of the host has reached a lagging log.
     pub fn record_append(&mut self, catch_up: &mut CatchUp, now: Duration) {
         if let Some(time) = &mut catch_up.awaited_since {
@@ -158,21 +169,38 @@ impl Pulls {
         LAG_GRACE_PERIOD.max(2 * self.append_delay.get_timeout())
     }
 
+    fn raise_target<'a>(
+        &mut self,
+        database: &'a mut Database,
+        target: Rank,
+        first_time: Duration,
+    ) -> &'a mut CatchUp {
+        let catch_up = database.catch_up.get_or_insert_with(|| {
+            self.lagging.insert(database.id);
+            self.timers.insert((first_time, database.id));
+            Box::new(CatchUp { schedule: Schedule::Waiting(first_time), ..CatchUp::default() })
+        });
+        catch_up.target = catch_up.target.max(target);
+        catch_up
+    }
+
     /// Starts or continues the catch-up of `database` towards `target`. A new catch-up makes its
-    /// first copy at `first_pull`, unless the log has reached `target` by then.
+    /// first copy at `first_time`, unless the log has reached `target` by then.
     pub fn add_target<'a>(
         &mut self,
         database: &'a mut Database,
         target: Rank,
-        first_pull: Duration,
+        first_time: Duration,
     ) -> &'a mut CatchUp {
-        let catch_up = database.catch_up.get_or_insert_with(|| {
-            self.lagging.insert(database.id);
-            self.waiting.insert(database.id);
-            Box::new(CatchUp { next_pull: first_pull, ..CatchUp::default() })
-        });
-        catch_up.target = catch_up.target.max(target);
-        (catch_up.is_unconfirmed, catch_up.awaited_since) = (false, None);
+        let id = database.id;
+        let catch_up = self.raise_target(database, target, first_time);
+        catch_up.is_unconfirmed = false;
+        if catch_up.awaited_since.take().is_some()
+            && catch_up.failure_count == 0
+            && matches!(catch_up.schedule, Schedule::Waiting(_))
+        {
+            self.set_schedule(id, catch_up, Schedule::Waiting(first_time));
+        }
         catch_up
     }
 
@@ -184,34 +212,12 @@ impl Pulls {
         target: Rank,
         now: Duration,
     ) -> &'a mut CatchUp {
-        let first_pull = now + LAG_GRACE_PERIOD;
-        let previous = database.catch_up.as_ref().map(|it| (it.is_unconfirmed, it.awaited_since));
-        let catch_up = self.add_target(database, target, first_pull);
-        (catch_up.is_unconfirmed, catch_up.awaited_since) = previous.unwrap_or((true, Some(now)));
+        let is_new = database.catch_up.is_none();
+        let catch_up = self.raise_target(database, target, now + LAG_GRACE_PERIOD);
+        if is_new {
+            (catch_up.is_unconfirmed, catch_up.awaited_since) = (true, Some(now));
+        }
         catch_up
-    }
-
-    /// Queues a copy of a log for which a host is waiting, ahead of the others.
-    pub fn add_urgent_target(&mut self, database: &mut Database, target: Rank, now: Duration) {
-        let id = database.id;
-        let may_be_paced = database.log.get_head().position.index == 0
-            && database.catch_up.as_ref().is_some_and(|catch_up| catch_up.is_unused());
-        let catch_up = self.add_target(database, target, now);
-        if may_be_paced {
-            if let Some(token) = catch_up.pull.as_ref().filter(|it| it.is_paced).map(|it| it.token)
-            {
-                self.end_pull(catch_up);
-                self.add_abandoned(token, id);
-            }
-            // Its entry in either queue no longer counts.
-            catch_up.is_queued = false;
-            self.waiting.extend(catch_up.pull.is_none().then_some(id));
-        }
-        if catch_up.pull.is_none() && !catch_up.is_queued && catch_up.failure_count == 0 {
-            catch_up.is_queued = true;
-            self.waiting.remove(&id);
-            self.queue.push_front(id);
-        }
     }
 
     /// Keeps a record that arrived after a gap. Returns whether it is the first one kept.
@@ -222,8 +228,7 @@ impl Pulls {
         durable_index: u64,
         now: Duration,
     ) -> bool {
-        self.add_urgent_target(database, record.get_head().get_rank(), now);
-        let catch_up = database.catch_up.as_mut().expect("added above");
+        let catch_up = self.add_target(database, record.get_head().get_rank(), now);
         while let Some(oldest) = catch_up.buffer.first_entry()
             && oldest.get().0.generation != record.generation
         {
@@ -257,72 +262,93 @@ impl Pulls {
                 database.write(LogChange::Append { record, durable_index }, output);
             }
         }
+        database.catch_up = Some(catch_up);
+        self.end_if_complete(database);
+    }
+
+    /// Ends the catch-up of `database` if its log has reached each rank, and is intact.
+    pub fn end_if_complete(&mut self, database: &mut Database) {
+        let Some(catch_up) = &mut database.catch_up else { return };
         let rank = database.log.get_head().get_rank();
         catch_up.required.take_if(|required| rank >= *required);
-        if catch_up.required.is_some() || rank < catch_up.target || database.log.pages.is_damaged()
+        if catch_up.required.is_none()
+            && rank >= catch_up.target
+            && !database.log.pages.is_damaged()
         {
-            database.catch_up = Some(catch_up);
-        } else {
-            self.end_pull(&mut catch_up);
-            self.clear_buffer(&mut catch_up);
-            self.lagging.remove(&database.id);
-            self.waiting.remove(&database.id);
+            self.cancel(database);
         }
     }
 
     /// Ends the catch-up of `database`, whether or not it is complete.
     pub fn cancel(&mut self, database: &mut Database) {
-        if let Some(mut catch_up) = database.catch_up.take() {
-            self.end_pull(&mut catch_up);
-            self.clear_buffer(&mut catch_up);
-            self.lagging.remove(&database.id);
-            self.waiting.remove(&database.id);
+        let Some(mut catch_up) = database.catch_up.take() else { return };
+        if let Schedule::Waiting(time) = catch_up.schedule {
+            self.timers.remove(&(time, database.id));
+        }
+        self.take_assembler(database.id, &mut catch_up);
+        self.clear_buffer(&mut catch_up);
+        self.lagging.remove(&database.id);
+        if self.lagging.is_empty() {
+            (self.queue, self.mean_bytes) = (CopyQueue::default(), None);
         }
     }
 
-    pub fn add_abandoned(&mut self, token: u64, id: DatabaseId) {
-        self.abandoned.insert(token, id);
-        if self.abandoned.len() > MAX_ABANDONED_COUNT {
-            self.abandoned.pop_first();
+    /// The caller adds a log that is [`Schedule::Queued`] to its group.
+    pub fn set_schedule(&mut self, id: DatabaseId, catch_up: &mut CatchUp, schedule: Schedule) {
+        if let Schedule::Waiting(time) = std::mem::replace(&mut catch_up.schedule, schedule) {
+            self.timers.remove(&(time, id));
+        }
+        catch_up.has_progressed = None;
+        match schedule {
+            Schedule::Waiting(time) => _ = self.timers.insert((time, id)),
+            Schedule::Requested(token) => _ = catch_up.first_token.get_or_insert(token),
+            Schedule::Queued(_) => {}
         }
     }
 
-    /// Lets each paced copy be classified again, after a peer went down.
-    pub fn requeue_paced(&mut self) {
-        self.queue.append(&mut self.paced_queue);
+    pub fn find_due_log(&self, now: Duration) -> Option<DatabaseId> {
+        self.timers.first().filter(|(time, _)| *time <= now).map(|(_, id)| *id)
     }
 
-    /// Removes the next copy to consider, if its budget allows. The flag is whether it has waited in
-    /// the paced queue.
-    pub fn pop_queued(&mut self, now: Duration) -> Option<(DatabaseId, bool)> {
-        let [has_budget, has_paced_budget] = self.cost_bytes.map(|bytes| bytes < PULL_BUDGET_BYTES);
-        if let Some(id) = self.queue.pop_front_if(|_| has_budget) {
-            return Some((id, false));
+    pub fn take_assembler(
+        &mut self,
+        id: DatabaseId,
+        catch_up: &mut CatchUp,
+    ) -> Option<Box<CopyAssembler>> {
+        self.begun.remove(&id);
+        catch_up.assembler.take()
+    }
+
+    pub fn put_assembler(
+        &mut self,
+        id: DatabaseId,
+        catch_up: &mut CatchUp,
+        assembler: Box<CopyAssembler>,
+    ) {
+        self.begun.insert(id);
+        catch_up.assembler = Some(assembler);
+    }
+
+    pub fn get_mean_bytes(&self) -> u64 {
+        self.mean_bytes.unwrap_or(INITIAL_COPY_BYTES)
+    }
+
+    /// Records that the copies of one request took `mean_bytes` each.
+    pub fn record_copy_size(&mut self, mean_bytes: u64) {
+        if !self.lagging.is_empty() {
+            self.mean_bytes = Some(self.get_mean_bytes().midpoint(mean_bytes));
         }
-        let is_due = has_budget && has_paced_budget && now >= self.next_paced_pull;
-        self.paced_queue.pop_front_if(|_| is_due).map(|id| (id, true))
+    }
+
+    /// Returns the time that `byte_count` bytes take at the repair rate.
+    pub fn compute_paced_time(&self, byte_count: u64) -> Duration {
+        let rate = self.repair_bytes_per_s.unwrap_or(NonZeroU64::MAX);
+        Duration::from_micros(byte_count.saturating_mul(1_000_000) / rate)
     }
 
     pub fn clear_buffer(&mut self, catch_up: &mut CatchUp) {
         let records = std::mem::take(&mut catch_up.buffer).into_values();
         self.buffered_bytes -=
             records.map(|(record, _)| count_record_bytes(&record)).sum::<usize>();
-    }
-
-    /// Makes `pull` the copy of the log `id`, which has none.
-    pub fn begin_pull(&mut self, id: DatabaseId, catch_up: &mut CatchUp, pull: Pull) {
-        self.waiting.remove(&id);
-        self.by_token.insert(pull.token, id);
-        self.cost_bytes[usize::from(pull.is_paced)] += pull.cost_bytes;
-        self.sources.add_owed_bytes(pull.node, pull.cost_bytes);
-        assert!(catch_up.pull.replace(pull).is_none(), "a log has two copies in progress");
-    }
-
-    pub fn end_pull(&mut self, catch_up: &mut CatchUp) -> Option<Pull> {
-        let pull = catch_up.pull.take()?;
-        self.by_token.remove(&pull.token);
-        self.cost_bytes[usize::from(pull.is_paced)] -= pull.cost_bytes;
-        self.sources.remove_owed_bytes(pull.node, pull.cost_bytes);
-        Some(pull)
     }
 }

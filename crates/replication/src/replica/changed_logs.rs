@@ -251,7 +251,7 @@ impl Replica {
         if rank > own.unwrap_or_default().get_rank() {
             count_branch("comparison: lagging log found");
             let database = Self::get_or_insert(&mut self.databases, peer_log.database);
-            let catch_up = self.pulls.add_unconfirmed_target(database, rank, now);
+            let catch_up = self.copies.add_unconfirmed_target(database, rank, now);
             catch_up.source.get_or_insert(node);
             catch_up.file_size = peer_log.file_size;
             catch_up.is_reported_empty = peer_log.file_size == 0;

@@ -13,9 +13,10 @@ use std::time::Duration;
 
 use pagegate_protocol::admin::ShardCondition;
 use pagegate_protocol::{
-    DatabaseId, DigestAnswer, NodeId, Position, PullRequest, Reply, Request, ShardId,
+    CopyRequest, DatabaseId, DigestAnswer, NodeId, Position, Reply, Request, ShardId,
 };
 
+use super::copy_plans::CopyStart;
 use super::{ConnectionId, PageView, ReadKind, ReadTask, Replica, ReplicaOutput};
 
 /// The comparisons in progress at once, and the databases that one call considers.
@@ -129,14 +130,14 @@ impl Replica {
         output: &mut impl ReplicaOutput,
     ) {
         let answer = match self.get_log(id) {
-            None => DigestAnswer::OtherLog(PullRequest::default()),
+            None => DigestAnswer::OtherLog(CopyRequest::new_full(id)),
             Some(log) if log.pages.is_damaged() => DigestAnswer::Damaged,
             Some(log) if log.contains(position) => {
                 let kind = ReadKind::Digest { is_confirmed: !log.pages.is_unconfirmed };
                 let view = log.build_view(id, position.index);
                 return output.start_read(ReadTask { connection, token, view, kind });
             }
-            Some(log) => DigestAnswer::OtherLog(log.build_pull_request()),
+            Some(log) => DigestAnswer::OtherLog(log.build_copy_request(id)),
         };
         output.send_reply(connection, &Reply::PageDigest { token, answer });
     }
@@ -165,9 +166,10 @@ impl Replica {
             }
             DigestAnswer::Damaged => (None, true),
             // A peer that records alone bring up to date can be compared with later.
-            DigestAnswer::OtherLog(request) => {
-                (None, database.plan_transfer(request).0.snapshot.is_some())
-            }
+            DigestAnswer::OtherLog(request) => (
+                None,
+                matches!(database.log.find_copy_start(&request), Some(CopyStart::Snapshot(..))),
+            ),
         };
         comparison.answers.insert(peer, has_no_copy);
         let answers = shard.iter_peers().map(|peer| comparison.answers.get(&peer));

@@ -1,8 +1,10 @@
 //! One database on one replica: the rules for promises, appends and reads.
 
+use std::borrow::Cow;
+
 use pagegate_protocol::{
-    DatabaseId, Generation, Incarnations, LogSummary, Position, PullRequest, Record, RecordKind,
-    Reply, Snapshot, Transfer, count_pages, patch,
+    DatabaseId, Generation, Incarnations, LogSummary, Position, Record, RecordKind, Reply,
+    Snapshot, Transfer, count_pages, patch,
 };
 
 use super::catch_up::CatchUp;
@@ -17,6 +19,15 @@ pub(super) enum Placement {
     Held,
     Gap,
     Conflict,
+}
+
+/// The result of offering a copy to a log.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Installation {
+    Installed,
+    /// It may apply with further pieces.
+    Incomplete,
+    Discarded,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
@@ -219,114 +230,104 @@ impl Database {
         Ok(self.log.build_view(self.id, index))
     }
 
-    fn ends_with_durable_delete(&self) -> bool {
-        matches!(self.log.get_last_kind(), Some(RecordKind::Start { exists: false, .. }))
-            && self.log.get_head().position.index == self.log.get_durable_index()
-    }
-
-    /// Returns what the sender of `request` lacks. The patches of a snapshot come from the view.
-    pub fn plan_transfer(&self, request: PullRequest) -> (Transfer, PageView) {
-        if self.log.get_head().get_rank() > request.head.get_rank()
-            && self.ends_with_durable_delete()
-        {
-            // A full disk has no space for what precedes the delete, and needs the delete most.
-            count_branch("replica: delete copied without its history");
-            let (state, durable_index) = (self.log.compute_state(), self.log.get_durable_index());
-            let snapshot = Some(Snapshot { since_index: 0, state, patch_lists: Vec::new() });
-            let transfer = Transfer { snapshot, records: Vec::new(), durable_index };
-            return (transfer, self.log.build_view(self.id, durable_index));
-        }
-        let base = self.log.get_base();
-        let base_index = base.head.position.index;
-        let mut snapshot = None;
-        let after_index = if self.log.get_head().get_rank() <= request.head.get_rank() {
-            u64::MAX
-        } else if self.log.contains(request.head.position) {
-            request.head.position.index
-        } else if request.durable_index >= base_index {
-            request.durable_index
-        } else {
-            let since_index = request.base_index;
-            snapshot = Some(Snapshot { since_index, state: base.clone(), patch_lists: Vec::new() });
-            base_index
+    /// Returns the whole log, for an export. The patches of its snapshot come from the view.
+    pub fn plan_transfer(&self) -> (Transfer, PageView) {
+        let state = match self.log.ends_with_durable_delete() {
+            true => self.log.compute_state(),
+            false => self.log.get_base().clone(),
         };
-        let records = self.log.iter_records_after(after_index).collect();
+        let base_index = state.head.position.index;
+        let snapshot = (base_index > 0).then(|| Snapshot { state, ..Snapshot::default() });
+        let records = self.log.iter_records_after(base_index).collect();
         let transfer = Transfer { snapshot, records, durable_index: self.log.get_durable_index() };
         (transfer, self.log.build_view(self.id, base_index))
     }
 
-    /// Adopts a peer's log if its rank is higher, or if it is a full copy that replaces damaged
-    /// pages without lowering the rank. Returns whether the log changed.
+    /// Adopts `transfer`, a prefix of a peer's log, if its rank is higher, or if it is a full copy that
+    /// replaces damaged pages without lowering the rank.
     pub fn install_transfer(
         &mut self,
-        transfer: Transfer,
+        transfer: &Transfer,
         output: &mut impl ReplicaOutput,
-    ) -> bool {
-        let Transfer { mut snapshot, mut records, mut durable_index } = transfer;
+    ) -> Installation {
+        let Transfer { snapshot, records, durable_index } = transfer;
+        let (mut snapshot, mut records, mut durable_index) =
+            (snapshot.as_ref().map(Cow::Borrowed), Cow::from(records), *durable_index);
         let last_head = records.last().map(Record::get_head);
         let Some(head) = last_head.or(snapshot.as_ref().map(|snapshot| snapshot.state.head)) else {
-            return false;
+            return Installation::Discarded;
         };
-        let is_higher = head.get_rank() > self.log.get_head().get_rank();
-        let base = self.log.get_base().head.position;
+        let (old_rank, old_durable_index) =
+            (self.log.get_head().get_rank(), self.log.get_durable_index());
+        let is_higher = head.get_rank() > old_rank;
+        let base_index = self.log.get_base().head.position.index;
+        let committed_index = self.log.find_committed_index(old_durable_index);
         let is_full_copy = match &snapshot {
             Some(snapshot) => snapshot.since_index == 0,
             None => records[0].previous.index == 0,
         };
+        // Only a writer that breaks the protocol makes a log of a higher rank lack a durable record.
+        // Deleting the database then makes the replicas agree again.
+        let is_delete = is_full_copy && snapshot.as_ref().is_some_and(|it| !it.state.exists);
+        let min_index = if is_delete { 0 } else { old_durable_index };
+        if is_higher && head.position.index < min_index {
+            return Installation::Discarded;
+        }
         if self.log.pages.is_damaged() && is_full_copy {
-            if snapshot.as_ref().is_some_and(|snapshot| !has_every_page(snapshot)) {
-                return false;
-            }
             if !is_higher {
                 // The peer's log may end in an abandoned tail, so only the shared prefix is used.
                 let last = records.iter().rposition(|peer| self.log.contains(peer.get_position()));
-                records.truncate(last.map_or(0, |offset| offset + 1));
+                records.to_mut().truncate(last.map_or(0, |offset| offset + 1));
                 let start = snapshot.as_ref().map(|snapshot| snapshot.state.head.position);
                 let end = records.last().map(Record::get_position).or(start);
-                let Some(end) = end.filter(|end| self.log.contains(*end)) else { return false };
-                records.extend(self.log.iter_records_after(end.index));
+                let Some(end) = end.filter(|end| self.log.contains(*end)) else {
+                    return Installation::Incomplete;
+                };
+                records.to_mut().extend(self.log.iter_records_after(end.index));
+            }
+            if snapshot.as_ref().is_some_and(|snapshot| !has_every_page(snapshot)) {
+                return Installation::Discarded;
             }
             count_branch("catch-up: damaged pages replaced");
-            durable_index = durable_index.max(self.log.get_durable_index());
+            durable_index = durable_index.max(old_durable_index);
             snapshot.get_or_insert_default();
         } else if !is_higher {
-            return false;
+            return Installation::Incomplete;
         } else {
-            snapshot.take_if(|snapshot| {
-                let position = snapshot.state.head.position;
-                position.index < base.index || self.log.contains(position)
-            });
+            let is_held =
+                |position: Position| position.index < base_index || self.log.contains(position);
+            snapshot.take_if(|snapshot| is_held(snapshot.state.head.position));
             let applies = if let Some(snapshot) = &snapshot {
-                snapshot.since_index <= base.index
+                snapshot.since_index <= committed_index
+                    && snapshot.state.head.position.index > min_index
             } else {
-                let is_held =
-                    |position: Position| position.index < base.index || self.log.contains(position);
-                records.retain(|record| !is_held(record.get_position()));
+                records.to_mut().retain(|record| !is_held(record.get_position()));
                 records.first().is_some_and(|first| self.log.can_append(first.previous))
             };
             if !applies {
                 count_branch("catch-up: transfer no longer applies");
-                return false;
+                return Installation::Discarded;
             }
         }
-        let old_rank = self.log.get_head().get_rank();
         if let Some(snapshot) = snapshot {
             count_branch(match snapshot.since_index {
                 0 => "catch-up: full snapshot installed",
                 _ => "catch-up: partial snapshot installed",
             });
-            self.write(LogChange::InstallSnapshot { base, snapshot: Box::new(snapshot) }, output);
+            let base = self.log.find_head(committed_index).expect("the log has it").position;
+            let snapshot = Box::new(snapshot.into_owned());
+            self.write(LogChange::InstallSnapshot { base, snapshot }, output);
         }
-        for record in records {
+        for record in records.into_owned() {
             count_branch("catch-up: record installed");
             self.write(LogChange::Append { record, durable_index }, output);
         }
         assert!(
-            self.log.get_head().get_rank() >= old_rank,
-            "a copy lowered the rank of {}",
+            self.log.get_head().get_rank() >= old_rank && self.log.get_durable_index() >= min_index,
+            "a copy lowered the rank or the durable index of {}",
             self.id
         );
-        true
+        Installation::Installed
     }
 }
 

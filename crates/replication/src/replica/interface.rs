@@ -9,7 +9,7 @@ use pagegate_protocol::{
 };
 use serde::{Deserialize, Serialize};
 
-use super::{ChangePlan, PatchGroup, ShardRecord};
+use super::{ChangePlan, CopyTask, PatchGroup, ShardRecord};
 
 /// Identifies an accepted connection. The caller never reuses a value.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -76,7 +76,7 @@ pub enum ReadKind {
     /// `Reply::Pages`.
     Pages { nonce: u64, selection: PageSelection },
     /// `Reply::Transfer`. If there is a snapshot, the engine fills in its patch lists.
-    Transfer(Box<Transfer>, Pace),
+    Transfer(Box<Transfer>),
     /// `Reply::Changes`.
     Changes(Box<ChangePlan>),
     /// `Reply::PageDigest`.
@@ -118,6 +118,8 @@ pub trait ReplicaOutput {
     fn send_request(&mut self, node: NodeId, request: &Request);
 
     fn start_read(&mut self, task: ReadTask);
+
+    fn start_copy(&mut self, task: CopyTask);
 
     /// Reports that the replica of `shard` is incomplete until every earlier change is fsynced.
     fn report_repair(&mut self, _shard: ShardId) {}

@@ -6,6 +6,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
+use pagegate_protocol::admin::ShardCondition;
 use pagegate_protocol::{ClusterMap, ShardId};
 
 use super::Replica;
@@ -93,13 +94,40 @@ impl ShardLagCounts {
 }
 
 impl Replica {
+    /// Returns whether a log lags because the disk has no space for its copy.
+    pub fn is_waiting_for_disk_space(&self) -> bool {
+        self.iter_lagging_shards(Lag::LacksSpace).next().is_some()
+    }
+
+    /// The same for the shards in which this node is no learner.
+    pub fn is_voter_waiting_for_disk_space(&self) -> bool {
+        self.iter_lagging_shards(Lag::LacksSpace).any(|shard| !self.is_learner(shard))
+    }
+
+    pub(super) fn is_learner(&self, shard: ShardId) -> bool {
+        self.shards.get(&shard).is_some_and(|it| it.is_learner())
+    }
+
+    /// Returns why the logs of `shard` are incomplete, if any is.
+    pub(super) fn find_catch_up_condition(&self, shard: ShardId) -> Option<ShardCondition> {
+        let count_logs = |lag| self.count_lagging_logs(shard, lag);
+        if count_logs(Lag::ConfirmedAndLacksSpace) > 0 && self.is_learner(shard) {
+            return Some(ShardCondition::LacksSpace);
+        }
+        match (count_logs(Lag::NoIntactCopy), count_logs(Lag::Confirmed)) {
+            (_, 0) => None,
+            (0, lagging_count) => Some(ShardCondition::CatchingUp(lagging_count)),
+            (failed_count, _) => Some(ShardCondition::NoIntactCopy(failed_count)),
+        }
+    }
+
     /// Returns the number of logs of `shard` of which `lag` is true.
     pub(super) fn count_lagging_logs(&self, shard: ShardId, lag: Lag) -> u32 {
-        if self.pulls.lagging.is_empty() {
+        if self.copies.lagging.is_empty() {
             return 0;
         }
         let count = self.databases.get_lag_counts(shard).0[lag as usize];
-        let lagging = || self.pulls.lagging.range(self.map.get_id_range(shard));
+        let lagging = || self.copies.lagging.range(self.map.get_id_range(shard));
         let count_log = |id| LagCounts::from_database(&self.databases[id]).0[lag as usize];
         debug_assert_eq!(count, lagging().map(count_log).sum::<u32>(), "in shard {shard}");
         count
@@ -107,7 +135,7 @@ impl Replica {
 
     /// Iterates over the shards with a log of which `lag` is true.
     pub(super) fn iter_lagging_shards(&self, lag: Lag) -> impl Iterator<Item = ShardId> {
-        let shards = self.shards.keys().copied().take_while(|_| !self.pulls.lagging.is_empty());
+        let shards = self.shards.keys().copied().take_while(|_| !self.copies.lagging.is_empty());
         shards.filter(move |shard| self.count_lagging_logs(*shard, lag) > 0)
     }
 }

@@ -153,7 +153,7 @@ impl Replica {
         count_branch("membership: shard left");
         self.shards.remove(&id);
         self.databases.update_range(self.map.get_id_range(id), |database| {
-            self.pulls.cancel(database);
+            self.copies.cancel(database);
             database.clear_owner();
             self.membership.retired.entry(id).or_default();
         });

@@ -4,6 +4,10 @@ mod catch_up;
 mod changed_logs;
 mod changes;
 mod confirmation;
+mod copy_plans;
+mod copy_queue;
+mod copy_replies;
+mod copy_requests;
 mod copy_sources;
 mod database;
 mod databases;
@@ -14,8 +18,6 @@ mod membership;
 mod pages;
 mod partition;
 mod patch_groups;
-mod pull_timeouts;
-mod pulls;
 mod records;
 mod requests;
 mod shard;
@@ -32,11 +34,13 @@ use pagegate_protocol::{
     ClusterMap, DatabaseId, Incarnations, ListPage, MAX_LISTED_LOG_COUNT, NodeId, Reply, ShardId,
 };
 
-use self::catch_up::Pulls;
+use self::catch_up::Copies;
 use self::changed_logs::ChangedLogs;
 pub use self::changes::ChangePlan;
 use self::confirmation::Confirmations;
 pub use self::confirmation::PageVerdict;
+pub use self::copy_plans::{CopyPlan, CopyTask, PageRange, REPLY_BYTES, SnapshotPlan};
+use self::copy_replies::CopyReply;
 use self::database::Database;
 use self::databases::Databases;
 pub use self::databases::LogPartition;
@@ -81,7 +85,7 @@ pub struct Replica {
     membership: Membership,
     shards: BTreeMap<ShardId, Shard>,
     databases: Databases,
-    pulls: Pulls,
+    copies: Copies,
     silent_nodes: SilentNodes,
     changed_logs: ChangedLogs,
     confirmations: Confirmations,
@@ -110,7 +114,7 @@ impl Replica {
             databases: Databases::new(map.clone()),
             map,
             membership: Membership::default(),
-            pulls: Pulls::default(),
+            copies: Copies::default(),
             silent_nodes: SilentNodes::default(),
             changed_logs: ChangedLogs::default(),
             confirmations: Confirmations::default(),
@@ -188,7 +192,7 @@ impl Replica {
         output: &mut impl ReplicaOutput,
     ) {
         self.last_heard.entry(node).and_modify(|last_heard| *last_heard = now);
-        self.pulls.sources.record_reply(node, now);
+        self.copies.sources.record_reply(node, now);
         self.silent_nodes.record_reply(node);
         match reply {
             // A shard serves no client until it has probed, so an old disk undoes no revocation.
@@ -216,11 +220,9 @@ impl Replica {
             Reply::Compared { shard, token, logs, incarnations } => {
                 self.handle_compared(node, (shard, token), (logs, incarnations), now, output);
             }
-            Reply::Transfer { token, part } => {
-                self.handle_late_part(node, token, output);
-                self.handle_transfer(token, Some(part), now, output);
+            Reply::Copies { token, pieces, is_last } => {
+                self.handle_copies(node, CopyReply { token, pieces, is_last }, now, output);
             }
-            Reply::Unavailable { token, .. } => self.handle_transfer(token, None, now, output),
             Reply::PageDigest { token, answer } => {
                 self.handle_page_digest(node, token, answer, now)
             }
@@ -250,7 +252,7 @@ impl Replica {
         self.tick_silent_nodes(now, output);
         self.tick_shards(now, output);
         self.tick_changed_logs(now, output);
-        self.tick_pulls(now, output);
+        self.tick_copies(now, output);
         self.tick_confirmations(now);
     }
 

@@ -20,7 +20,7 @@ impl Replica {
         let database = Self::get_or_insert(&mut self.databases, id);
         database.log.lower_condition(condition);
         if database.log.pages.is_damaged() && self.shards.contains_key(&self.map.get_shard(id)) {
-            self.pulls.add_target(database, Rank::default(), Duration::ZERO);
+            self.copies.add_target(database, Rank::default(), Duration::ZERO);
         }
     }
 

@@ -4,8 +4,8 @@ use std::time::Duration;
 
 use pagegate_protocol::{
     ChangeRequest, DatabaseId, Generation, Incarnations, ListPage, ListedDatabase,
-    MAX_READ_PAGE_COUNT, PageSelection, Position, PullRequest, Record, RecordKind, Reply, Request,
-    Role, ShardId,
+    MAX_READ_PAGE_COUNT, PageSelection, Position, Record, RecordKind, Reply, Request, Role,
+    ShardId,
 };
 
 use super::database::{Database, Placement};
@@ -70,8 +70,17 @@ impl Replica {
             Request::List { shard, token, page, .. } => {
                 (0, token, self.list(shard, token, page).map(|r| output.send_reply(connection, &r)))
             }
-            Request::Pull { database, token, request } => {
-                (0, token, self.serve_pull((connection, role), database, token, request, output))
+            Request::Pull { database, token, .. } => {
+                (0, token, self.serve_pull(connection, database, token, output))
+            }
+            Request::Copy { token, max_bytes, is_paced, logs } => {
+                return self.serve_copy(
+                    (connection, role),
+                    token,
+                    (max_bytes, is_paced),
+                    &logs,
+                    output,
+                );
             }
             Request::GetPageDigest { database, token, position } => {
                 return self.serve_page_digest(connection, database, (token, position), output);
@@ -186,7 +195,7 @@ impl Replica {
     }
 
     /// Returns whether the log `id` is known to be of its shard's current history.
-    fn is_history_checked(&self, id: DatabaseId) -> bool {
+    pub(super) fn is_history_checked(&self, id: DatabaseId) -> bool {
         let shard = self.shards.get(&self.map.get_shard(id));
         shard.is_some_and(|shard| !shard.is_probing())
     }
@@ -242,8 +251,8 @@ impl Replica {
             Placement::Next => {
                 database.write(LogChange::Append { record, durable_index }, output);
                 if let Some(catch_up) = &mut database.catch_up {
-                    self.pulls.record_append(catch_up, now);
-                    self.pulls.resume(database, output);
+                    self.copies.record_append(catch_up, now);
+                    self.copies.resume(database, output);
                 }
                 database.acknowledge(vote, output);
             }
@@ -254,11 +263,11 @@ impl Replica {
             Placement::Gap => {
                 count_branch("replica: gap");
                 let end_index = Some(record.get_position().index);
-                if self.pulls.buffer_record(database, record, durable_index, now) {
+                if self.copies.buffer_record(database, record, durable_index, now) {
                     let (nonce, head) = (generation.nonce, database.log.get_head().position);
                     output.send_reply(connection, &Reply::Gap { nonce, head, end_index });
                 }
-                self.start_pulls(now, output);
+                self.prioritize_copy(id, now, output);
             }
             Placement::Conflict => output.send_reply(connection, &conflict),
         }
@@ -296,8 +305,8 @@ impl Replica {
         }
         // The host sends the records that are not yet durable again.
         if durable_index > 0 && head.get_rank() < (generation, durable_index) {
-            self.pulls.add_urgent_target(database, (generation, durable_index), now);
-            self.start_pulls(now, output);
+            self.copies.add_target(database, (generation, durable_index), now);
+            self.prioritize_copy(id, now, output);
         }
         Ok(())
     }
@@ -450,27 +459,25 @@ impl Replica {
         Ok(Reply::Listing { token, databases, next, incarnations })
     }
 
-    /// A pull is not a vote, so restarting members serve each other once they have probed.
     fn serve_pull(
         &self,
-        (connection, role): (ConnectionId, Role),
+        connection: ConnectionId,
         id: DatabaseId,
         token: u64,
-        request: PullRequest,
         output: &mut impl ReplicaOutput,
     ) -> Result<(), Refusal> {
         let database = self.databases.get(&id).ok_or("it does not hold the database")?;
         if !self.is_history_checked(id) {
             return Err(UNCHECKED.into());
         }
-        let (transfer, view) = database.plan_transfer(request);
+        let (transfer, view) = database.plan_transfer();
         if transfer.snapshot.is_some() && database.log.pages.is_damaged() {
             return Err(DAMAGED.into());
         }
         if transfer.snapshot.is_some() && database.log.pages.is_unconfirmed {
             return Err(UNCONFIRMED.into());
         }
-        let kind = ReadKind::Transfer(Box::new(transfer), self.select_pace(role, id, request));
+        let kind = ReadKind::Transfer(Box::new(transfer));
         output.start_read(ReadTask { connection, token, view, kind });
         Ok(())
     }

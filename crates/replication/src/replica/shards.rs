@@ -31,7 +31,7 @@ impl Replica {
         let mut context = Context {
             databases: &mut self.databases,
             ids: self.map.get_id_range(id),
-            pulls: &mut self.pulls,
+            copies: &mut self.copies,
             last_heard: &self.last_heard,
             process_nonce: self.start_token,
             page_length: self.page_length,
@@ -233,13 +233,11 @@ impl Replica {
         output: &mut impl ReplicaOutput,
     ) {
         if !is_up {
-            if self.last_heard.remove(&node).is_some() {
-                self.pulls.requeue_paced();
-            }
-            return self.tick_pulls(now, output);
+            self.last_heard.remove(&node);
+            return self.tick_copies(now, output);
         }
         self.last_heard.insert(node, now);
-        self.pulls.sources.record_connection(node);
+        self.copies.sources.record_connection(node);
         self.request_map(node, output);
         let has_node = |_: &Self, shard: &Shard| shard.record.config.contains(node);
         self.update_selected_shards(output, has_node, |shard, context| {

@@ -90,9 +90,10 @@ fn get_detection(bug: Bug) -> (&'static str, Option<fn()>) {
         Bug::ResolveAfterStop => ("event in state Stopped", None),
         Bug::PromiseOnlyOnOpen => ("generation order", None),
         Bug::ServeReadsAtAnyHead => ("wrong read", None),
-        Bug::SkipImageFsync | Bug::CopiesInSnapshot | Bug::ReopenFilesForEachSlice => {
-            ("unexplained damage", None)
-        }
+        Bug::SkipImageFsync
+        | Bug::SkipLaterCopyPass
+        | Bug::CopiesInSnapshot
+        | Bug::ReopenFilesForEachSlice => ("unexplained damage", None),
         Bug::RecoverBeforeAttemptTimeout => {
             ("export fenced an owner", Some(exports::an_export_does_not_fence_an_open_in_progress))
         }

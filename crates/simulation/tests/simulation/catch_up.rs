@@ -42,12 +42,12 @@ fn a_copy_that_has_failed_repeatedly_leaves_a_silent_peer_within_a_second() {
             for peer in [A, B] {
                 let mut frames = simulation.take_held_frames(Node(C), Node(peer));
                 for frame in frames.iter_mut().filter(|frame| frame.has_requests()) {
-                    let is_pull = |request: &Request| matches!(request, Request::Pull { .. });
+                    let is_copy = |request: &Request| matches!(request, Request::Copy { .. });
                     if peer == survivor {
                         delayed.push(frame.clone());
-                        delayed.last_mut().unwrap().retain_requests(is_pull);
+                        delayed.last_mut().unwrap().retain_requests(is_copy);
                     }
-                    frame.retain_requests(|request| !is_pull(request));
+                    frame.retain_requests(|request| !is_copy(request));
                 }
                 simulation.deliver_frames(frames);
             }

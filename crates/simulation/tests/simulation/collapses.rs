@@ -126,9 +126,7 @@ fn commits_of_few_rooms_resume_after_a_failure_during_a_catch_up() {
     run_second_failure(200);
 }
 
-/// An expected failure: a node copies 64 databases in each round trip.
 #[test]
-#[should_panic(expected = "collapse")]
 fn commits_of_many_rooms_resume_after_a_failure_during_a_catch_up() {
     run_second_failure(6000);
 }

@@ -146,7 +146,7 @@ pub fn a_copy_that_arrives_after_its_timeout_is_installed() {
     set_peer_links(&mut simulation, C, LinkMode::Hold);
     set_host_links(&mut simulation, 0, &[C], LinkMode::Deliver);
     simulation.write_durably(session, Write::Small);
-    let is_part = |reply| matches!(reply, Reply::Transfer { .. });
+    let is_part = |reply| matches!(reply, Reply::Copies { .. });
     let mut late_parts = Vec::new();
     // The peers answer all else, so the first copy times out and the other peer is asked.
     while late_parts.len() < 2 {

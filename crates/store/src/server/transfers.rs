@@ -6,14 +6,11 @@
 //! queues in front of the acknowledgements of a node that every quorum depends on. A copy stops
 //! waiting as soon as another member of its shard fails.
 
-use std::collections::HashMap;
-use std::collections::hash_map::Entry;
 use std::num::NonZeroU64;
 use std::sync::Arc;
 use std::time::Duration;
 
-use pagegate_protocol::DatabaseId;
-use pagegate_replication::replica::{ConnectionId, Pace};
+use pagegate_replication::replica::Pace;
 use parking_lot::Mutex;
 use tokio::runtime::Handle;
 use tokio::sync::{SemaphorePermit, oneshot, watch};
@@ -67,18 +64,10 @@ impl RateLimiter {
     }
 }
 
-/// The transfers of one database on one connection.
-#[derive(Default)]
-struct Copies {
-    slice_count: usize,
-    newest_token: u64,
-}
-
 pub(super) struct Transfers {
     runtime: Handle,
     catch_up_limiter: RateLimiter,
     repair_limiter: RateLimiter,
-    copies: Mutex<HashMap<(ConnectionId, DatabaseId), Copies>>,
     is_stopped: watch::Sender<bool>,
 }
 
@@ -89,7 +78,6 @@ impl Transfers {
             runtime: Handle::current(),
             catch_up_limiter: RateLimiter::new(CATCH_UP_BYTES_PER_S),
             repair_limiter: RateLimiter::new(repair_bytes_per_s),
-            copies: Mutex::default(),
             is_stopped: watch::Sender::new(false),
         }
     }
@@ -98,29 +86,6 @@ impl Transfers {
     /// keep the server, and thus the lock of its data directory, forever.
     pub fn stop_slices(&self) {
         self.is_stopped.send_replace(true);
-    }
-
-    fn add_slice(&self, info: &TransferInfo) {
-        let mut copies = self.copies.lock();
-        let entry = copies.entry((info.connection, info.database)).or_default();
-        (entry.slice_count, entry.newest_token) =
-            (entry.slice_count + 1, info.token.max(entry.newest_token));
-    }
-
-    fn remove_slice(&self, info: &TransferInfo) {
-        if let Entry::Occupied(mut entry) =
-            self.copies.lock().entry((info.connection, info.database))
-        {
-            entry.get_mut().slice_count -= 1;
-            if entry.get().slice_count == 0 {
-                entry.remove();
-            }
-        }
-    }
-
-    /// Returns whether the receiver has since asked for the same database again.
-    fn is_superseded(&self, info: &TransferInfo) -> bool {
-        self.copies.lock()[&(info.connection, info.database)].newest_token > info.token
     }
 
     fn find_limiter(&self, pace: Pace) -> Option<&RateLimiter> {
@@ -137,14 +102,12 @@ pub(super) fn spawn_slice(server: &Server, job: Job, info: TransferInfo) {
     let Some(queue) = server.replies.find(info.connection) else { return };
     let reservation = server.replies.reserve_bytes(&queue, JOB_OVERHEAD_BYTES + info.held_bytes);
     let owner = server.this.upgrade().expect("the caller holds the server");
-    server.transfers.add_slice(&info);
     server.transfers.runtime.spawn(async move {
         let mut is_stopped = owner.transfers.is_stopped.subscribe();
         tokio::select! {
             _ = send_slice(&owner, &queue, (job, info), reservation) => {}
             _ = is_stopped.wait_for(|is_stopped| *is_stopped) => {}
         }
-        owner.transfers.remove_slice(&info);
     });
 }
 
@@ -160,9 +123,7 @@ async fn send_slice(
         start = wait_for_start(queue, info.pace, is_urgent) => start,
         () = wait_for_stall(queue) => return None,
     };
-    if server.transfers.is_superseded(&info) || server.replies.find(info.connection).is_none() {
-        return None;
-    }
+    server.replies.find(info.connection)?;
     let (sender, receiver) = oneshot::channel();
     server.queue_slice(job, pace, sender);
     let (frames, completion) = receiver.await.ok()?;
@@ -174,7 +135,7 @@ async fn send_slice(
 }
 
 /// Resolves once `queue` has been full and unchanged for `START_TIMEOUT`. A slice that only waits
-/// for its turn has no timeout, since its receiver would ask for the whole copy again.
+/// for its turn has no timeout, since its receiver would only ask again.
 async fn wait_for_stall(queue: &ReplyQueue) {
     let (mut queued_bytes, mut last_change) = (0, Instant::now());
     while last_change.elapsed() < START_TIMEOUT {
@@ -299,25 +260,5 @@ mod tests {
         assert!(timeout(10 * START_TIMEOUT, wait_for_stall(&queue)).await.is_err());
         queue.frames.push(&vec![0; MAX_QUEUED_BYTES]);
         assert!(timeout(2 * START_TIMEOUT, wait_for_stall(&queue)).await.is_ok());
-    }
-
-    #[tokio::test]
-    async fn a_later_request_for_a_database_cancels_its_copy_on_that_connection() {
-        let transfers = Transfers::new(NonZeroU64::MIN);
-        let [first, other_connection, second] =
-            [(1, 5), (2, 6), (1, 7)].map(|(connection, token)| {
-                let (connection, database) =
-                    (ConnectionId(connection), DatabaseId::from_bytes([0; 16]));
-                TransferInfo { connection, database, token, pace: Pace::Repair, held_bytes: 0 }
-            });
-        transfers.add_slice(&first);
-        transfers.add_slice(&other_connection);
-        assert!(!transfers.is_superseded(&first));
-        transfers.add_slice(&second);
-        assert!(!transfers.is_superseded(&second));
-        transfers.remove_slice(&second);
-        assert!(transfers.is_superseded(&first));
-        [first, other_connection].iter().for_each(|info| transfers.remove_slice(info));
-        assert!(transfers.copies.lock().is_empty());
     }
 }

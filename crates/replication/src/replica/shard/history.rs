@@ -86,14 +86,14 @@ impl Shard {
         context: &mut Context<'_, impl ReplicaOutput>,
     ) {
         assert!(self.is_probing(), "shard {} changes its history in {:?}", self.id, self.phase);
-        let Context { databases, ids, pulls, output, .. } = context;
+        let Context { databases, ids, copies, output, .. } = context;
         databases.update_range(ids.clone(), |database| {
-            pulls.cancel(database);
+            copies.cancel(database);
             if !keeps_logs && !database.log.is_empty() {
                 count_branch("restart: abandoned log discarded");
                 database.write(LogChange::Remove, *output);
             } else if database.log.pages.is_damaged() {
-                pulls.add_target(database, Rank::default(), Duration::ZERO);
+                copies.add_target(database, Rank::default(), Duration::ZERO);
             }
         });
         self.update_record(context.output, |record| {

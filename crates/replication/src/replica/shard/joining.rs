@@ -72,7 +72,7 @@ impl Shard {
                 count_branch("membership: log below its final rank");
                 ranks.insert(*database, rank);
                 let database = Replica::get_or_insert(context.databases, *database);
-                let catch_up = context.pulls.add_target(database, rank, now);
+                let catch_up = context.copies.add_target(database, rank, now);
                 (catch_up.source, catch_up.file_size) = (Some(*node), log.file_size);
             }
         }

@@ -190,7 +190,7 @@ impl Shard {
 
     /// Ends the recovery and the joining node's copy, if their logs have arrived.
     pub fn finish_recovery(&mut self, context: &mut Context<'_, impl ReplicaOutput>) {
-        let mut lagging = context.pulls.lagging.range(context.ids.clone());
+        let mut lagging = context.copies.lagging.range(context.ids.clone());
         if self.is_recovering() && lagging.all(|id| context.databases[id].is_recovered()) {
             count_branch("restart: shard recovered");
             self.phase = Phase::Recovered;
@@ -212,7 +212,7 @@ fn set_required_ranks(
     best_logs: &BestLogs<'_>,
     is_first_merge: bool,
     now: Duration,
-    Context { databases, ids, pulls, output, .. }: &mut Context<'_, impl ReplicaOutput>,
+    Context { databases, ids, copies, output, .. }: &mut Context<'_, impl ReplicaOutput>,
 ) {
     databases.update_range(ids.clone(), |database| {
         let best = best_logs.get(&database.id);
@@ -220,13 +220,13 @@ fn set_required_ranks(
         if !is_first_merge {
             if let Some(required) = database.catch_up.as_mut().and_then(|it| it.required.as_mut()) {
                 *required = rank.min(*required);
-                pulls.resume(database, *output);
+                copies.resume(database, *output);
             }
         } else if let Some((node, log)) = best
             && rank > database.log.get_head().get_rank()
         {
             count_branch("restart: log below its required rank");
-            let catch_up = pulls.add_target(database, rank, now);
+            let catch_up = copies.add_target(database, rank, now);
             catch_up.required = Some(rank);
             (catch_up.source, catch_up.file_size) = (Some(*node), log.file_size);
         }

@@ -44,7 +44,7 @@ use self::joining::CopyState;
 pub(super) use self::probe::ProbeAnswer;
 pub use self::record::{PendingHistory, ShardRecord};
 use self::summary_pages::SummaryAssembler;
-use super::catch_up::Pulls;
+use super::catch_up::Copies;
 use super::{Change, ConnectionId, Databases, ReplicaOutput};
 use crate::instrumentation::{Bug, count_branch, has_bug};
 
@@ -55,7 +55,7 @@ pub(super) struct Context<'a, Output> {
     pub databases: &'a mut Databases,
     /// The shard's part of `databases`.
     pub ids: RangeInclusive<DatabaseId>,
-    pub pulls: &'a mut Pulls,
+    pub copies: &'a mut Copies,
     /// The connected peers.
     pub last_heard: &'a BTreeMap<NodeId, Duration>,
     pub process_nonce: u64,

@@ -1,0 +1,309 @@
+//! Installs the pieces of copies, and ends or moves the requests for them.
+//!
+//! A piece is judged only by what its log has. Its request serves to return credit and to retry, so a
+//! timeout discards nothing: the pieces that have arrived stay, and late ones still count.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use pagegate_protocol::{CopyPiece, DatabaseId, NodeId, Rank, ShardId};
+
+use super::catch_up::{MAX_TARGET_FAILURES, Schedule};
+use super::copy_sources::{Lane, OpenRequest};
+use super::database::Installation;
+use super::{Replica, ReplicaOutput};
+use crate::instrumentation::{Bug, count_branch, has_bug};
+
+const RETRY_DELAY: Duration = Duration::from_millis(25);
+
+/// The fields of a `Reply::Copies`.
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub(super) struct CopyReply {
+    pub token: u64,
+    pub pieces: Vec<CopyPiece>,
+    pub is_last: bool,
+}
+
+/// Why a request ends.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum RequestEnd {
+    Answered,
+    /// Its source works, and should have answered.
+    TimedOut,
+    SourceFailed,
+}
+
+impl Replica {
+    pub(super) fn handle_copies(
+        &mut self,
+        node: NodeId,
+        reply: CopyReply,
+        now: Duration,
+        output: &mut impl ReplicaOutput,
+    ) {
+        self.copies.sources.record_part(node, reply.token, self.last_token, now);
+        if output.is_overloaded() || !self.copies.deferred_replies.is_empty() {
+            count_branch("catch-up: copy deferred by overload");
+            return self.copies.deferred_replies.push_back((node, reply));
+        }
+        self.install_reply(node, reply, now, output);
+    }
+
+    fn install_reply(
+        &mut self,
+        node: NodeId,
+        CopyReply { token, pieces, is_last }: CopyReply,
+        now: Duration,
+        output: &mut impl ReplicaOutput,
+    ) {
+        let is_open = self.copies.sources.find_request(token).is_some_and(|it| it.node == node);
+        if !is_open && has_bug(Bug::DiscardOverdueCopy) {
+            return;
+        }
+        let byte_count = pieces.iter().map(CopyPiece::count_bytes).sum::<usize>() as u64;
+        let log_count = pieces.chunk_by(|left, right| left.database == right.database).count();
+        for piece in pieces {
+            self.add_piece((node, token), piece, output);
+        }
+        if let Some(request) = self.copies.sources.find_request_mut(token).filter(|_| is_open) {
+            request.received_bytes += byte_count;
+            request.answered_count += log_count as u64;
+            if is_last {
+                self.end_request(token, RequestEnd::Answered, now);
+                self.request_copies(now, output);
+            }
+        }
+    }
+
+    /// Adds `piece` to the copy of its log, and installs that copy if it has become possible.
+    fn add_piece(
+        &mut self,
+        (node, token): (NodeId, u64),
+        mut piece: CopyPiece,
+        output: &mut impl ReplicaOutput,
+    ) {
+        let (id, is_last) = (piece.database, piece.is_last);
+        let shard = self.shards.get(&self.map.get_shard(id));
+        let Some(shard) = shard.filter(|shard| !shard.is_probing()) else { return };
+        let limit_bytes = output.get_copy_limit_bytes(shard.is_learner());
+        let Some(database) = self.databases.get_mut(&id) else { return };
+        // The reply to an earlier process or catch-up may be of another history.
+        let is_own = |first: u64| (first..=self.last_token).contains(&token);
+        let catch_up = database.catch_up.as_mut();
+        let Some(catch_up) = catch_up.filter(|it| it.first_token.is_some_and(is_own)) else {
+            return;
+        };
+        let is_current = catch_up.schedule == Schedule::Requested(token);
+        let mut assembler = self.copies.take_assembler(id, catch_up).unwrap_or_default();
+        let index = assembler.get_state().map(|state| state.head.position.index);
+        if let (Some(slice), Some(index)) = (&mut piece.slice, index) {
+            if (slice.since_index, slice.first_page, slice.next_page) == (0, 0, None)
+                && slice.state.head.position.index > index
+            {
+                // A whole copy, as that of a delete, needs none of the earlier slices.
+                assembler = Box::default();
+            } else if slice.first_page == 0 && slice.since_index > 0 {
+                count_branch("copy: changed pages fetched again");
+                slice.patch_lists.retain(|_| !has_bug(Bug::SkipLaterCopyPass));
+            }
+        }
+        // The only peer that had the copy's state may be gone.
+        let is_abandoned = piece.is_refusal() && is_current && catch_up.failure_count > 0;
+        let is_accepted = assembler.add_piece(piece);
+        let byte_count = assembler.count_bytes() as u64;
+        let installation = if is_accepted && byte_count > limit_bytes {
+            catch_up.awaited_disk_bytes = Some(byte_count);
+            Installation::Discarded
+        } else if is_accepted && assembler.has_all_pages() {
+            database.install_transfer(assembler.get_transfer(), output)
+        } else if byte_count == 0 || is_abandoned {
+            Installation::Discarded
+        } else {
+            Installation::Incomplete
+        };
+        let catch_up = database.catch_up.as_mut().expect("found above");
+        let is_kept = installation == Installation::Incomplete
+            && !(is_accepted && is_last && assembler.has_all_pages());
+        if is_kept {
+            self.copies.put_assembler(id, catch_up, assembler);
+        }
+        let is_installed = installation == Installation::Installed;
+        if is_installed || is_accepted && is_kept {
+            (catch_up.source, catch_up.has_progressed) = (Some(node), Some(true));
+        } else if is_current && (is_accepted || catch_up.has_progressed.is_none()) {
+            catch_up.has_progressed = Some(false);
+        }
+        if is_installed {
+            if !is_current {
+                count_branch("catch-up: overdue copy installed");
+            }
+            (catch_up.failure_count, catch_up.awaited_disk_bytes) = (0, None);
+            self.copies.resume(database, output);
+            output.report_repair(shard.id);
+            self.changed_logs.add(database);
+            database.acknowledge(shard.get_vote(), output);
+        }
+    }
+
+    /// Returns the credit of the request `token`, and schedules those of its logs that still lag.
+    fn end_request(&mut self, token: u64, end: RequestEnd, now: Duration) {
+        let request = self.copies.sources.remove_request(token);
+        let OpenRequest { node, lane, max_bytes, received_bytes, answered_count, .. } = request;
+        if lane == Lane::Paced && end == RequestEnd::Answered {
+            let [charged, used] =
+                [max_bytes, received_bytes].map(|bytes| self.copies.compute_paced_time(bytes));
+            self.copies.next_paced_time =
+                (self.copies.next_paced_time + used).saturating_sub(charged);
+        }
+        if let Some(mean_bytes) = received_bytes.checked_div(answered_count) {
+            self.copies.record_copy_size(mean_bytes);
+        }
+        for id in request.ids.into_iter().rev() {
+            let catch_up = self.databases.find_catch_up(id);
+            let Some(catch_up) = catch_up.filter(|it| it.schedule == Schedule::Requested(token))
+            else {
+                continue;
+            };
+            let has_failed = match catch_up.has_progressed {
+                Some(has_progressed) => !has_progressed,
+                None => end == RequestEnd::TimedOut,
+            };
+            if has_failed {
+                self.record_failure(id, (node, end), now);
+            } else {
+                self.queue_copy(id, true);
+            }
+        }
+    }
+
+    /// Schedules another copy of `id`, from another peer than `node`.
+    fn record_failure(&mut self, id: DatabaseId, (node, end): (NodeId, RequestEnd), now: Duration) {
+        count_branch("catch-up: copy brought nothing");
+        let shard = &self.shards[&self.map.get_shard(id)];
+        let catch_up = self.databases.find_catch_up(id).expect("the log is lagging");
+        catch_up.failure_count += 1;
+        catch_up.inconclusive_count = match end {
+            RequestEnd::TimedOut => shard.iter_peers().count() as u32,
+            _ => catch_up.inconclusive_count.saturating_sub(1),
+        };
+        let later_peers = shard.iter_peers().skip_while(|peer| *peer != node).skip(1);
+        let mut peers = later_peers.chain(shard.iter_peers());
+        catch_up.source = peers.find(|peer| *peer != node && self.last_heard.contains_key(peer));
+        let retry_time = now + RETRY_DELAY * (1 << catch_up.failure_count.min(6));
+        self.copies.set_schedule(id, catch_up, Schedule::Waiting(retry_time));
+        if catch_up.failure_count >= MAX_TARGET_FAILURES {
+            // A copy that did not fit has shown that a peer has the records.
+            if catch_up.awaited_disk_bytes.is_none() && catch_up.inconclusive_count == 0 {
+                catch_up.target = Rank::default();
+            }
+            self.copies.clear_buffer(catch_up);
+        }
+        self.copies.end_if_complete(self.databases.get_mut(&id).expect("found above"));
+    }
+
+    /// Reports the peers whose replies have reached this machine, but not this replica. It is called
+    /// before each tick, so that no peer counts as silent because this node is slow to read.
+    pub fn record_pending_input(&mut self, has_input: impl Fn(NodeId) -> bool, now: Duration) {
+        for node in self.copies.sources.list_owing().into_iter().filter(|node| has_input(*node)) {
+            self.copies.sources.record_pending_input(node, now);
+        }
+    }
+
+    /// Reports that the link to `node`, which is down, has closed its connection. The requests on that
+    /// connection get no further reply, so their copies continue elsewhere at once.
+    pub fn handle_closed_connection(
+        &mut self,
+        node: NodeId,
+        now: Duration,
+        output: &mut impl ReplicaOutput,
+    ) {
+        for token in self.copies.sources.list_tokens() {
+            if self.copies.sources.find_request(token).is_some_and(|it| it.node == node) {
+                self.end_request(token, RequestEnd::SourceFailed, now);
+            }
+        }
+        self.request_copies(now, output);
+    }
+
+    /// Lists the shards with incomplete copies, each with the bytes that have arrived of those.
+    pub fn list_partial_copies(&self) -> Vec<(ShardId, u64)> {
+        let mut byte_counts = BTreeMap::new();
+        for id in &self.copies.begun {
+            let assembler =
+                self.databases[id].catch_up.as_ref().and_then(|it| it.assembler.as_ref());
+            let byte_count = assembler.expect("a begun copy has pieces").count_bytes() as u64;
+            *byte_counts.entry(self.map.get_shard(*id)).or_default() += byte_count;
+        }
+        byte_counts.into_iter().collect()
+    }
+
+    /// Returns whether `node` has stopped answering while another peer of `shard` answers. The pings of
+    /// both wait for this node's own fsync, so a slow disk here makes neither fail.
+    fn has_source_failed(&self, node: NodeId, shard: ShardId, now: Duration) -> bool {
+        let sources = &self.copies.sources;
+        let min_reply_time = match sources.get_ping_time(node) {
+            _ if !self.last_heard.contains_key(&node) => Duration::ZERO,
+            Some(time) if sources.is_silent(node, now) => time + sources.get_timeout(node) / 2,
+            _ => return false,
+        };
+        self.shards.get(&shard).into_iter().flat_map(|shard| shard.iter_peers()).any(|peer| {
+            self.last_heard.get(&peer).is_some_and(|time| *time >= min_reply_time)
+                && !sources.is_silent(peer, now)
+        })
+    }
+
+    /// Ends the request `token` if it makes no progress, and otherwise pings its source.
+    fn tick_request(&mut self, token: u64, now: Duration, output: &mut impl ReplicaOutput) {
+        let is_lost = self.copies.sources.update_loss_timer(token, now);
+        let request = self.copies.sources.find_request(token).expect("the caller listed it");
+        let (node, last_part, sources) = (request.node, request.last_part, &self.copies.sources);
+        let is_awaited = |id: &&DatabaseId| {
+            let catch_up = self.databases.get(id).and_then(|it| it.catch_up.as_ref());
+            catch_up.is_some_and(|it| it.schedule == Schedule::Requested(token))
+        };
+        // Only a source that has left a ping unanswered costs a visit of each log.
+        let is_connected = self.last_heard.contains_key(&node);
+        let is_late = !is_connected || sources.get_ping_time(node).is_some_and(|time| time < now);
+        let ids = request.ids.iter().filter(is_awaited).take(if is_late { usize::MAX } else { 1 });
+        let mut shards: Vec<_> = ids.map(|id| self.map.get_shard(*id)).collect();
+        shards.dedup();
+        if shards.is_empty() && (is_lost || !is_connected) {
+            self.end_request(token, RequestEnd::SourceFailed, now);
+        } else if is_lost && is_connected && !sources.is_silent(node, now) {
+            // A silent peer has lost no request.
+            count_branch("catch-up: copy timed out");
+            self.end_request(token, RequestEnd::TimedOut, now);
+        } else if shards.iter().any(|shard| self.has_source_failed(node, *shard, now)) {
+            count_branch("catch-up: copy moved from a failed peer");
+            self.end_request(token, RequestEnd::SourceFailed, now);
+        } else {
+            // The other peers are asked too once the source has left a ping unanswered.
+            let shards = shards.iter().filter(|_| is_late).filter_map(|id| self.shards.get(id));
+            let peers: BTreeSet<_> =
+                shards.flat_map(|shard| shard.iter_peers()).chain([node]).collect();
+            for peer in peers {
+                let Some(last_heard) = self.last_heard.get(&peer) else { continue };
+                if self.copies.sources.take_ping(peer, last_part.max(*last_heard), now) {
+                    self.request_map(peer, output);
+                }
+            }
+        }
+    }
+
+    /// Installs the deferred replies, moves the requests that make no progress, and sends those that are due.
+    pub(super) fn tick_copies(&mut self, now: Duration, output: &mut impl ReplicaOutput) {
+        while !output.is_overloaded()
+            && let Some((node, reply)) = self.copies.deferred_replies.pop_front()
+        {
+            self.copies.sources.record_part(node, reply.token, self.last_token, now);
+            self.install_reply(node, reply, now, output);
+        }
+        if self.copies.deferred_replies.is_empty() {
+            for token in self.copies.sources.list_tokens() {
+                self.tick_request(token, now, output);
+            }
+        }
+        self.queue_due_copies(now, output);
+        self.request_copies(now, output);
+    }
+}

@@ -1,0 +1,47 @@
+# Copies between nodes
+
+## Problem
+
+A restart, a catch-up, a repair and a move each pulled one database at a time. A pull's size was unknown, so it counted as at least 2 MiB of a
+budget of 128 MiB, and 64 were in flight. Three limits followed, each from one run at `6b0ab66` with a round trip of 25 ms:
+
+| Case | Result | Limit |
+|---|---|---|
+| 20,000 rooms at 50,000 commits/s. A node returns after 30 s, and another dies 2 s later | Tickets waited 6.8 s. The two nodes used 0.40 and 0.46 of a core | Round trips: 64 in 25 ms are 2,560 copies/s |
+| 2,000 rooms. A node with 4% of a core lags for 25 s at 70,000 commits/s, gets 7%, and another dies | Tickets waited 20 s | The slow node's CPU: it verified and appended each of about 1,500,000 missed records |
+| An emptied node, with 1,000,000 databases of 8 KiB | See [the results](#results) | Round trips |
+
+A large copy was also whole in memory before it was installed, and a closed connection discarded it.
+
+## Design
+
+**The receiver asks, and the source keeps no state.** A request names up to 256 logs, what the receiver has of each, and the bytes that it may be
+answered with. Those bytes are the credit. Each piece of the answer says where it belongs, so the receiver needs the request only to return its credit.
+
+| Option | Outcome |
+|---|---|
+| The source pushes a pinned view of each shard, as an export does for one database | Rejected. It needs a second message for credit, a timeout for the pin, and a cancellation. A change of source starts again. |
+| Raise the number of pulls in flight | Rejected. It unbounds the memory, and leaves one lock, one job and one read for each database. |
+| One request for each shard | Rejected. With 4,096 shards most requests would have one log. Shards take turns in filling the requests of their source instead. |
+| Stateless requests with explicit credit | Kept. Suspended copies, their cancellation and the estimates of sizes that bounded the memory are gone. |
+
+**Resumption.** A snapshot's patches have no copy operations, so they apply to any state between its two indexes. A pass over the pages may therefore
+mix durable states, if the source has folded or another member has taken over. The next pass fetches what has changed since the earliest of them, until
+one pass is of one state. That converges while the copy is faster than the database changes distinct pages; otherwise no copy could end the lag either.
+
+**Merging.** More than 16 missing durable records arrive as a snapshot at the source's durable index, on the receiver's durable index. [An earlier trial](catch-up.md#merged-pages-instead-of-records)
+found no gain, on rooms of 1 MiB whose changes hardly overlapped, and with the source's rate as the limit. The gain is the receiver's CPU, which no longer follows the number of commits.
+
+**Prefixes.** Records beyond the credit arrive later, and each prefix is installed as soon as its rank is higher. That is the log which its generation's host would have
+produced. A prefix that ends before the start record which made it durable declares nothing durable, since a replica would then report a conflict to a generation that is only fenced.
+
+**Order.** Logs that a host writes go first and have a window of their own; the others keep one request while that window is in use. Copies that have begun precede new ones, which
+bounds how many are incomplete. The repair rate counts the bytes that arrive, not file sizes.
+
+## Checks
+
+The model check has a scenario in which each request gets one page while the sources fold, and finds the deliberate bug `SkipLaterCopyPass`. So do the simulator's seeds, which use requests of
+1, 3 and 1,024 pages. The first version failed four directed scenarios, for three reasons: a repair was no longer paced once a prefix was installed, a copy that waited for its turn kept reporting
+a full disk, and a low repair rate divided small databases into single pages.
+
+## Results
