@@ -1,4 +1,5 @@
 import { EventEmitter } from "node:events";
+import { isUint8Array } from "node:util/types";
 import {
   checkArgumentCount,
   checkBoolean,
@@ -12,6 +13,7 @@ import { AsynchronousBody } from "./asynchronous-body.js";
 import { isCalledByHook } from "./barriers.js";
 import { type BatchEntry, writeBatchRequest } from "./batch.js";
 import { Call, type Ticket } from "./call.js";
+import { type MessageTransport, OutboxSender } from "./delivery.js";
 import { awaitNative, StoppedError, translateError, UsageError } from "./errors.js";
 import { IdleCloser } from "./idle-closer.js";
 import { RUN_AUTOCOMMIT, RUN_BATCH } from "./native.js";
@@ -23,15 +25,18 @@ import {
   Script,
   writeSharedRequest,
 } from "./query.js";
+import { UPDATE_OUTBOX } from "./room-functions.js";
 import { CallEntry, type QueuedBody, type Session } from "./session.js";
 import { getSynchronousBody, Statement } from "./statement.js";
 import { SynchronousBody as SynchronousTask } from "./synchronous-body.js";
 import {
+  BaseTransaction,
   SAVEPOINT_REPLACEMENT,
   type SynchronousBody,
+  type Transaction,
   type TransactionBody,
 } from "./transaction.js";
-import type { Outcome, QueryResult, SqlArgument, SqlRow } from "./types.js";
+import type { Message, Outcome, QueryResult, SqlArgument, SqlRow, SqlValue } from "./types.js";
 
 export interface CallOptions {
   /**
@@ -390,6 +395,45 @@ export class Database extends EventEmitter<{ stop: [error: StoppedError] }> {
   gate(socket: GateSocket, options: OutputGateOptions = {}): OutputGate {
     checkArgumentCount("gate()", arguments.length, 2);
     return new OutputGate(this.#session, socket, options);
+  }
+
+  /**
+   * Delivers the durable messages of `tx.sendTo` through `transport`, until the database stops. Call it
+   * after each open; only the first call has an effect. `transport` runs once at a time for each
+   * destination. If it rejects, or takes a minute, it is called again.
+   */
+  deliverMessages(transport: MessageTransport): void {
+    checkArgumentCount("deliverMessages()", arguments.length, 1);
+    checkFunction("transport", transport);
+    if (this.#session.outboxSender) return;
+    const updateOutbox = (values: unknown[]) =>
+      this.#startBatch<SqlValue[]>("deliverMessages()", RUN_BATCH, undefined, () =>
+        writeOperation(UPDATE_OUTBOX, values),
+      ).durable();
+    (this.#session.outboxSender = new OutboxSender(updateOutbox, transport)).requestUpdate();
+  }
+
+  /**
+   * Runs `handleMessage` in one transaction for each message of `delivery` that this database has not
+   * received before. Once that is durable, resolves with the acknowledgement for the sender. If it
+   * fails, the whole delivery is rolled back, and will be repeated.
+   */
+  async receiveMessages(
+    delivery: Uint8Array,
+    handleMessage: (tx: Transaction, message: Message) => unknown,
+    options?: TransactionOptions,
+  ): Promise<Buffer> {
+    checkArgumentCount("receiveMessages()", arguments.length, 3);
+    checkFunction("handleMessage", handleMessage);
+    if (!isUint8Array(delivery)) throw new UsageError("delivery must be a Uint8Array");
+    const bytes = new Uint8Array(delivery);
+    const body = async (tx: Transaction) => {
+      const [acknowledgement, ...values] = await BaseTransaction.acceptDelivery(tx, bytes);
+      for (let index = 0; index < values.length; index += 2)
+        await handleMessage(tx, { sender: values[index], payload: values[index + 1] } as Message);
+      return acknowledgement as Buffer;
+    };
+    return this.transaction(body, options).durable();
   }
 
   /** Returns what became of a ticket, or of the call of an error, of this or an earlier generation. */

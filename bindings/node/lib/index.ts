@@ -1,6 +1,7 @@
 export type { BatchEntry } from "./batch.js";
 export { Call, Gated, Ticket } from "./call.js";
 export { type CallOptions, Database, type TransactionOptions } from "./database.js";
+export type { MessageTransport } from "./delivery.js";
 export {
   type ErrorCode,
   PagegateError,

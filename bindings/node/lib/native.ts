@@ -36,6 +36,7 @@ export const READS_ALL_ROWS = 2;
 export const PREFERS_BIGINT = 4;
 export const IS_SCRIPT = 8;
 export const IS_OWN_SAVEPOINT = 16;
+export const IS_ROOM_FUNCTION = 256;
 
 export interface NativeStop {
   code: StopCode;

@@ -15,6 +15,7 @@
 
 import { type BarrierOwner, Barriers } from "./barriers.js";
 import type { Call, CallOwner } from "./call.js";
+import type { OutboxSender } from "./delivery.js";
 import { EncodedResult } from "./encoded-result.js";
 import { checkNativeResult, RetryableError, type StopCode, StoppedError } from "./errors.js";
 import { addListener, removeListener, setBusy } from "./event-loop.js";
@@ -111,6 +112,7 @@ export class Session implements CallOwner, BarrierOwner {
   /** Whether it is closed because nothing has used it. */
   isIdleClose = false;
   listener: SessionListener | undefined;
+  outboxSender: OutboxSender | undefined;
 
   constructor(
     readonly id: number,

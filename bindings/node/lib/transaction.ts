@@ -1,13 +1,28 @@
 /** The argument of a body. A method that fails, for any reason, fails its transaction or savepoint. */
 
-import { checkArgumentCount, checkFunction } from "./arguments.js";
+import { checkArgumentCount, checkFunction, checkString } from "./arguments.js";
 import { UsageError } from "./errors.js";
 import { type MessageData, OutputGate } from "./output-gate.js";
 import type { Output } from "./outputs.js";
 import { MODE_ALL, MODE_GET, MODE_QUERY, MODE_RUN, type Operation, Script } from "./query.js";
+import {
+  ACCEPT_DELIVERY,
+  checkPayload,
+  convertTime,
+  GET_WAKE_TIME,
+  SEND_TO,
+  SET_WAKE_TIME,
+} from "./room-functions.js";
 import type { Session } from "./session.js";
 import { Statement } from "./statement.js";
-import type { QueryResult, RunResult, SavepointResult, SqlArgument, SqlRow } from "./types.js";
+import type {
+  QueryResult,
+  RunResult,
+  SavepointResult,
+  SqlArgument,
+  SqlRow,
+  SqlValue,
+} from "./types.js";
 
 export type TransactionBody<T> = (tx: Transaction) => T | PromiseLike<T>;
 
@@ -93,6 +108,45 @@ export abstract class BaseTransaction {
     }
   }
 
+  /** `getValues` checks the arguments of the public method. */
+  #runRoomFunction(operation: Operation, getValues: () => unknown[]): unknown {
+    try {
+      return this.#scope.runOperation(operation, getValues());
+    } catch (error) {
+      return this.#scope.rejectStatement(error);
+    }
+  }
+
+  /** @internal */
+  protected writeWakeTime(time: unknown, argumentCount: number): unknown {
+    return this.#runRoomFunction(SET_WAKE_TIME, () => {
+      checkArgumentCount("setWakeTime()", argumentCount, 1);
+      return [time === null ? null : convertTime("time", time)];
+    });
+  }
+
+  /** @internal */
+  protected readWakeTime(argumentCount: number): unknown {
+    return this.#runRoomFunction(GET_WAKE_TIME, () => {
+      checkArgumentCount("getWakeTime()", argumentCount, 0);
+      return [];
+    });
+  }
+
+  /** @internal */
+  protected writeMessage(name: unknown, payload: unknown, argumentCount: number): unknown {
+    this.#scope.session.outboxSender?.requestUpdate();
+    return this.#runRoomFunction(SEND_TO, () => {
+      checkArgumentCount("sendTo()", argumentCount, 2);
+      return [checkString("name", name), checkPayload(payload)];
+    });
+  }
+
+  /** @internal */
+  static acceptDelivery(tx: Transaction, delivery: Uint8Array): Promise<SqlValue[]> {
+    return tx.#runRoomFunction(ACCEPT_DELIVERY, () => [delivery]) as Promise<SqlValue[]>;
+  }
+
   /** @internal */
   protected runSavepoint(body: (tx: never) => unknown, argumentCount: number): unknown {
     try {
@@ -144,6 +198,27 @@ export class Transaction extends BaseTransaction {
   }
 
   /**
+   * Sets the time from which `host.listDue` names this database, as a `Date` or in milliseconds since
+   * 1970. It is a part of the transaction, and stays until one changes it, or clears it with `null`.
+   */
+  setWakeTime(time: Date | number | null): Promise<void> {
+    return this.writeWakeTime(time, arguments.length) as Promise<void>;
+  }
+
+  /** Resolves with the time of `setWakeTime`, in milliseconds since 1970. */
+  getWakeTime(): Promise<number | null> {
+    return this.readWakeTime(arguments.length) as Promise<number | null>;
+  }
+
+  /**
+   * Sends `payload`, of at most 1 MiB, to the database `name` if this transaction becomes durable. It
+   * arrives exactly once and in order, through `db.deliverMessages`.
+   */
+  sendTo(name: string, payload: string | Uint8Array): Promise<void> {
+    return this.writeMessage(name, payload, arguments.length) as Promise<void>;
+  }
+
+  /**
    * Runs `body` with a `tx` of its own. If it throws or one of its statements fails, only its
    * statements, messages and callbacks are undone, and the result has the `error`. The promise
    * rejects only if the transaction around it has failed.
@@ -179,6 +254,18 @@ export class SynchronousTransaction extends BaseTransaction {
 
   exec(sql: string): void {
     this.runScript(sql, arguments.length);
+  }
+
+  setWakeTime(time: Date | number | null): void {
+    this.writeWakeTime(time, arguments.length);
+  }
+
+  getWakeTime(): number | null {
+    return this.readWakeTime(arguments.length) as number | null;
+  }
+
+  sendTo(name: string, payload: string | Uint8Array): void {
+    this.writeMessage(name, payload, arguments.length);
   }
 
   trySavepoint<T>(body: SynchronousBody<T>): SavepointResult<T> {

@@ -29,6 +29,12 @@ export type SavepointResult<T> =
  */
 export type Outcome = "survived" | "lost" | "expired" | "pending";
 
+/** What `tx.sendTo` has sent. The payload is a string if it was sent as one. */
+export interface Message {
+  sender: string;
+  payload: string | Buffer;
+}
+
 export interface DatabaseInfo {
   name: string;
   fileSize: number;

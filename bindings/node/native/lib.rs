@@ -14,6 +14,7 @@ mod node_api;
 mod notifier;
 mod placement;
 mod response;
+mod room_functions;
 mod runner;
 mod slow_calls;
 mod statement;

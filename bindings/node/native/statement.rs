@@ -16,6 +16,7 @@ use pagegate::rusqlite::ffi::{self, sqlite3, sqlite3_stmt};
 use pagegate::{Transaction, binding, rusqlite};
 
 use crate::error::Failure;
+use crate::room_functions::run_room_function;
 use crate::statement_cache::{CompiledStatement, StatementCache, StatementKind, skip_separators};
 use crate::words::{Reader, Value, Word, Writer};
 
@@ -25,6 +26,7 @@ const READS_ALL_ROWS: i64 = 2;
 const PREFERS_BIGINT: i64 = 4;
 const IS_SCRIPT: i64 = 8;
 const IS_OWN_SAVEPOINT: i64 = 16;
+const IS_ROOM_FUNCTION: i64 = 256;
 
 /// Which statements may begin, release or roll back a savepoint.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -93,6 +95,9 @@ impl Connection<'_> {
         let flags = request.read_integer()?;
         if flags & IS_SCRIPT != 0 {
             return self.run_script(flags, request.read_bytes()?);
+        }
+        if flags & IS_ROOM_FUNCTION != 0 {
+            return run_room_function(self.transaction, request, response);
         }
         let (expected_row_count, sql) = (request.read_integer()?, request.read_bytes()?);
         // SQLite does not check the schema in a cached statement that opens no table.

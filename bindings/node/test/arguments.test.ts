@@ -65,6 +65,8 @@ test("every function refuses an extra argument", async () => {
     afterFlush: [ignoreValue],
     beforeFlush: [ignoreValue],
     gate: [socket, {}],
+    deliverMessages: [ignoreValue],
+    receiveMessages: [new Uint8Array(), ignoreValue, {}],
     getOutcome: [""],
     confirmOwnership: [],
     close: [],
@@ -105,6 +107,9 @@ test("every function refuses an extra argument", async () => {
   const txArguments = {
     ...queries,
     trySavepoint: [ignoreValue],
+    setWakeTime: [null],
+    getWakeTime: [],
+    sendTo: [name, ""],
     send: [gate, ""],
     afterDurable: [ignoreValue],
   };

@@ -17,10 +17,10 @@ use std::time::Duration;
 use std::time::Instant;
 
 use pagegate_protocol::cpu_cache::AddressRange;
-use pagegate_protocol::{DatabaseName, Generation, LogState, Timeline};
+use pagegate_protocol::{ClusterId, DatabaseName, Generation, LogState, Timeline};
 use pagegate_replication::client::{StopReason, compute_commit_charge};
 use parking_lot::Mutex;
-use tokio::sync::{OnceCell, mpsc, oneshot, watch};
+use tokio::sync::{Notify, OnceCell, mpsc, oneshot, watch};
 
 use crate::activity::{ActivityCounters, ActivityHistory};
 use crate::backlog::Reservation;
@@ -112,6 +112,8 @@ pub struct LocalGeneration {
     /// The fetch whose caller was cancelled. Its sender is dropped when it has installed its pages.
     pub(crate) detached_fetch: Mutex<Option<watch::Receiver<()>>>,
     close_result: OnceCell<Result<(), StopReason>>,
+    /// Signalled when a call adds a message to the outbox, before that call commits.
+    pub outbox_change: Notify,
     pub(crate) activity_history: Mutex<ActivityHistory>,
     name: DatabaseName,
     /// The log after this generation's start record.
@@ -145,6 +147,7 @@ impl LocalGeneration {
             call_failures: Arc::default(),
             detached_fetch: Mutex::default(),
             close_result: OnceCell::new(),
+            outbox_change: Notify::new(),
             activity_history: Mutex::default(),
             name,
             opened_state,
@@ -184,6 +187,10 @@ impl LocalGeneration {
 
     pub fn get_config(&self) -> &HostConfig {
         &self.context.store.config
+    }
+
+    pub fn get_cluster_id(&self) -> Option<ClusterId> {
+        self.context.store.cluster.get_map().cluster_id
     }
 
     pub fn get_runtime(&self) -> &BackgroundRuntime {

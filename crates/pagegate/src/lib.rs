@@ -25,6 +25,7 @@ pub mod binding;
 mod call;
 mod call_result;
 mod database;
+mod delivery;
 mod files;
 mod gate;
 mod gated;
@@ -61,7 +62,7 @@ pub use pagegate_host::{
     HostConfig, HostStatistics, Outcome, StopReason, TicketId, TicketKind,
 };
 pub use pagegate_protocol::{DatabaseName, Generation, MAX_FILE_SIZE, NameError, Timeline};
-pub use pagegate_vfs::{ConnectionSetup, Statement, Transaction};
+pub use pagegate_vfs::{ConnectionSetup, Message, Payload, Statement, Transaction};
 pub use prefetch::Prefetch;
 pub use room::Room;
 pub use rusqlite;

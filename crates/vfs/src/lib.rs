@@ -22,8 +22,9 @@ mod staging_tests;
 
 pub use commit::PendingCommit;
 pub use connection::{
-    CallMode, CommitEnd, ConnectionSetup, Reuse, RowCounts, SchemaFamily, SchemaKey, SqlConnection,
-    Statement, Transaction, convert_to_wake_time, initialize_sqlite, read_wake_time,
+    CallMode, CommitEnd, ConnectionSetup, Delivery, Message, Payload, Reuse, RowCounts,
+    SchemaFamily, SchemaKey, SqlConnection, Statement, Transaction, compute_acknowledgement,
+    convert_to_wake_time, initialize_sqlite, read_wake_time,
 };
 pub use file::{DatabaseFile, Failure, MissPolicy};
 pub use header::{FORMAT_VERSION_RANGE, MAGIC, SqliteHeader};

@@ -17,7 +17,8 @@ pub use pagegate_host::{ProgressObserver, SlowCall, SlowCallObserver, block_on};
 use pagegate_protocol::cpu_cache::AddressRange;
 pub use pagegate_protocol::cpu_cache::prefetch;
 pub use pagegate_vfs::{
-    CallMode, MainFile, Router, SqliteHeader, UNSUPPORTED_CODE, build_vfs, finish_read,
+    CallMode, MainFile, Router, SqliteHeader, UNSUPPORTED_CODE, build_vfs, compute_acknowledgement,
+    finish_read,
 };
 use rusqlite::ffi;
 pub use shared::*;

@@ -9,6 +9,7 @@ mod keyword;
 mod linked_vfs;
 mod locking;
 mod math_functions;
+mod messages;
 mod planner;
 mod row_counts;
 mod schema_key;
@@ -22,6 +23,7 @@ mod transaction;
 mod wake_time;
 
 pub use linked_vfs::initialize_sqlite;
+pub use messages::{Delivery, Message, Payload, compute_acknowledgement};
 pub use row_counts::RowCounts;
 pub use schema_key::{SchemaFamily, SchemaKey};
 pub use setup::ConnectionSetup;
