@@ -12,7 +12,7 @@ use crate::generation::{IDLE_MARKER, LocalGeneration};
 
 const TRIM_INTERVAL: Duration = Duration::from_secs(1);
 
-/// The heap is trimmed only after this many databases have become idle or were closed.
+/// The heap is trimmed once the databases in use have fallen by half, and by this many.
 const MIN_HEAP_TRIM_DATABASE_COUNT: usize = 64;
 
 /// Returns the channel on which a generation reports its first use after it was idle.
@@ -23,11 +23,11 @@ pub(crate) fn start_idle_tracker(runtime: &Handle) -> mpsc::UnboundedSender<Weak
 }
 
 async fn trim_generations(mut activations: mpsc::UnboundedReceiver<Weak<LocalGeneration>>) {
-    let (mut generations, mut idled_count) = (Vec::new(), 0);
+    let (mut generations, mut peak_count) = (Vec::new(), 0);
     while !generations.is_empty() || activations.recv_many(&mut generations, 1).await > 0 {
         tokio::time::sleep(TRIM_INTERVAL).await;
         generations.extend(std::iter::from_fn(|| activations.try_recv().ok()));
-        let previous_count = generations.len();
+        peak_count = generations.len().max(peak_count);
         let trim_task = tokio::task::spawn_blocking(move || {
             generations.retain(|generation| {
                 generation.upgrade().is_some_and(|generation| trim_generation(&generation))
@@ -35,16 +35,15 @@ async fn trim_generations(mut activations: mpsc::UnboundedReceiver<Weak<LocalGen
             generations
         });
         generations = trim_task.await.unwrap_or_default();
-        idled_count += previous_count - generations.len();
-        if generations.is_empty() && idled_count >= MIN_HEAP_TRIM_DATABASE_COUNT {
-            idled_count = 0;
+        if peak_count - generations.len() >= generations.len().max(MIN_HEAP_TRIM_DATABASE_COUNT) {
+            peak_count = generations.len();
             drop(tokio::task::spawn_blocking(trim_heap));
         }
     }
 }
 
 /// Returns the C heap's free pages to the kernel. glibc otherwise keeps those that lie between live
-/// allocations. It locks each arena meanwhile, so this runs only while no database is in use.
+/// allocations. It locks each arena meanwhile, so this runs only after a fall of the load.
 fn trim_heap() {
     #[cfg(all(target_os = "linux", target_env = "gnu"))]
     {

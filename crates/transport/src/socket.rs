@@ -43,6 +43,9 @@ pub(crate) fn configure_socket(stream: TcpStream) -> io::Result<Socket> {
     sockopt::set_tcp_keepidle(&stream, KEEPALIVE_IDLE)?;
     sockopt::set_tcp_keepintvl(&stream, KEEPALIVE_INTERVAL)?;
     sockopt::set_tcp_user_timeout(&stream, USER_TIMEOUT_MS)?;
+    // The others restart from a window of 14 kB after an idle 200 ms, which triples the round trips of
+    // an open. A system that does not permit BBR keeps its default; see `journal/host-resources.md`.
+    let _ = sockopt::set_tcp_congestion(&stream, "bbr");
     Ok(BufReader::with_capacity(
         READ_BUFFER_BYTES,
         CountedStream { stream, activity: Arc::default(), congestion: None },

@@ -5,6 +5,7 @@
 //! of a huge page can take 10 ms in a virtual machine, so a background thread prepares the next chunk.
 
 use std::alloc::{Layout, handle_alloc_error};
+use std::ffi::c_void;
 use std::ops::{Deref, DerefMut};
 use std::ptr::NonNull;
 
@@ -54,7 +55,7 @@ impl PageBuffer {
         let mut free = FREE_PAGES.lock();
         if free.resident.is_empty() && free.released.is_empty() {
             free.chunk_count += 1;
-            free.released.extend(list_pages(map_chunk(Advice::Normal)));
+            free.released.extend(list_pages(map_chunk(Advice::LinuxNoHugepage).1));
         }
         let address = free.resident.pop().or_else(|| free.released.pop()).expect("it was refilled");
         let needs_chunk = free.resident.len() + free.released.len() < CHUNK_PAGE_COUNT
@@ -70,18 +71,22 @@ impl PageBuffer {
     }
 }
 
-/// Returns the address of a new chunk, which is aligned to its size.
-fn map_chunk(advice: Advice) -> usize {
+/// Returns a new mapping, and the address of its chunk, which is aligned to its size.
+fn map_chunk(advice: Advice) -> (*mut c_void, usize) {
     let protection = ProtFlags::READ | ProtFlags::WRITE;
     // SAFETY: the kernel chooses the address. The unused half is never touched.
     let mapping = unsafe {
         mmap_anonymous(std::ptr::null_mut(), 2 * CHUNK_BYTES, protection, MapFlags::PRIVATE)
     };
     let start = mapping.unwrap_or_else(|_| handle_alloc_error(Layout::new::<[u8; CHUNK_BYTES]>()));
-    // SAFETY: the range is the new mapping. Advice for all of it lets the kernel merge neighbouring
-    // mappings, whose number is limited. Without huge pages the chunk still works.
+    advise_mapping(start, advice);
+    (start, start.expose_provenance().next_multiple_of(CHUNK_BYTES))
+}
+
+/// Advice for the whole mapping lets the kernel merge it with its neighbours, whose number is limited.
+fn advise_mapping(start: *mut c_void, advice: Advice) {
+    // SAFETY: advice on huge pages changes no contents. Without huge pages the chunk still works.
     let _ = unsafe { madvise(start, 2 * CHUNK_BYTES, advice) };
-    start.expose_provenance().next_multiple_of(CHUNK_BYTES)
 }
 
 fn list_pages(chunk_address: usize) -> impl Iterator<Item = usize> {
@@ -96,8 +101,11 @@ fn fault_in_page(address: usize) {
 }
 
 fn prepare_chunk() {
-    let chunk_address = map_chunk(Advice::LinuxHugepage);
+    let (start, chunk_address) = map_chunk(Advice::LinuxHugepage);
     list_pages(chunk_address).for_each(fault_in_page);
+    // The huge page stays. Without this, `khugepaged` would make a chunk resident again once most of
+    // its pages have been released.
+    advise_mapping(start, Advice::LinuxNoHugepage);
     let mut free = FREE_PAGES.lock();
     free.resident.extend(list_pages(chunk_address));
     free.chunk_count += 1;
