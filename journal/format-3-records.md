@@ -29,4 +29,5 @@ on its namespace.
 A hash alone separates nothing, because a client can compute another tenant's identifier. So `Prepare` and a start record carry the name, from which the
 node derives the identifier with the certificate's namespace. The entry keeps that namespace, and the node compares it for each other request.
 
-This is argued, and not built or checked. Types without a producer would be code that nothing tests, so they arrive with their features.
+This was only argued, and a review found that it separates nothing on a replica that lacks the entry. [namespaces.md](namespaces.md) has what was built
+instead. Variant 3 of `LogState` therefore has only the wake time.

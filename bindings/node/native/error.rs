@@ -34,6 +34,7 @@ impl From<Error> for Failure {
             }
             Error::Stopped(StopReason::Closed) => "STOPPED_CLOSED",
             Error::Stopped(StopReason::RequiredCallFailed) => "STOPPED_REQUIRED_CALL",
+            Error::Stopped(StopReason::CredentialRevoked(_)) => "STOPPED_CREDENTIAL_REVOKED",
             Error::Stopped(_) => "STOPPED_INTERNAL_FAILURE",
             Error::Refused => "REFUSED",
             Error::DeadlineExceeded => "DEADLINE_EXCEEDED",
@@ -52,6 +53,7 @@ impl From<Error> for Failure {
             Error::InvalidFile { .. } => "INVALID_FILE",
             Error::Config(_) => "CONFIG",
             Error::Connect(_) => "CONNECT",
+            Error::PermissionDenied(_) => "PERMISSION_DENIED",
             Error::Io { .. } => "IO",
             _ => "INTERNAL",
         };

@@ -32,7 +32,7 @@ pub struct AdminClient {
     config: ClusterConfig,
     /// The newest map that a node has reported. At first it lists only the nodes of `config`.
     map: Arc<Mutex<Arc<ClusterMap>>>,
-    status_connector: Connector,
+    pub(crate) status_connector: Connector,
 }
 
 impl AdminClient {
@@ -272,7 +272,7 @@ impl AdminClient {
     }
 
     /// The address in `cluster.toml` outranks that in the map.
-    fn get_node(&self, id: NodeId) -> Result<NodeInfo> {
+    pub(crate) fn get_node(&self, id: NodeId) -> Result<NodeInfo> {
         let map = self.get_map();
         let node = self.config.nodes.iter().chain(&map.nodes).find(|node| node.id == id);
         node.cloned().ok_or_else(|| anyhow!("the cluster has no node {id}"))

@@ -20,8 +20,8 @@ use pagegate_transport::{ClusterConfig, NodeConfig};
 
 use crate::config_file::{read_config, write_config};
 
-const CREDENTIALS_DIRECTORY: &str = "credentials";
-const CA_CERTIFICATE_PATH: &str = "credentials/ca.pem";
+pub(crate) const CREDENTIALS_DIRECTORY: &str = "credentials";
+pub(crate) const CA_CERTIFICATE_PATH: &str = "credentials/ca.pem";
 const CA_KEY_PATH: &str = "credentials/ca.key";
 /// Exists from `cluster init` until the cluster has an id. Only then does `cluster up` create one, and
 /// never for the empty directories of an earlier release, whose files have no id either.

@@ -6,6 +6,7 @@ pub mod cluster_files;
 pub mod cluster_status;
 mod commands;
 mod config_file;
+pub mod credentials;
 pub mod founding;
 pub mod local_cluster;
 mod lock;
@@ -14,6 +15,7 @@ pub mod membership;
 mod node_process;
 mod process;
 mod store;
+mod usage;
 
 pub use commands::run_command_line;
 pub use process::{listen_for_shutdown, raise_open_file_limit};

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use pagegate_protocol::access::AccessTable;
 use pagegate_protocol::admin::NodeStatus;
 use pagegate_protocol::{ClusterMap, NodeId, Role, codec};
 use pagegate_transport::Connector;
@@ -225,7 +226,7 @@ impl Controller {
     pub async fn handle_request(&self, role: Role, mut payload: &[u8]) -> Vec<u8> {
         let result = match (codec::decode_next::<Message>(&mut payload), role) {
             (Ok(Message::Operator(request)), _) if request.is_permitted(role) => {
-                self.handle_operator_request(request).await
+                self.handle_operator_request(role, request).await
             }
             (Ok(message), Role::Node(peer)) => self.handle_message(peer, message).await,
             (Ok(_), _) => Err(Refusal::from_credential()),
@@ -234,10 +235,17 @@ impl Controller {
         codec::encode(&result)
     }
 
-    async fn handle_operator_request(&self, request: OperatorRequest) -> Result<Vec<u8>, Refusal> {
+    async fn handle_operator_request(
+        &self,
+        role: Role,
+        request: OperatorRequest,
+    ) -> Result<Vec<u8>, Refusal> {
         match request {
             OperatorRequest::GetStatus => Ok(codec::encode(&ControllerStatus {
-                map: self.node.get_map(),
+                map: match role {
+                    Role::Host => self.node.get_map().strip_access(),
+                    Role::Node(_) | Role::Admin => self.node.get_map(),
+                },
                 phase: self.phase.lock().clone(),
                 leader: self.leader_status.lock().clone(),
                 duplicated_ids: self.processes.list_duplicated_ids(),
@@ -258,6 +266,20 @@ impl Controller {
             }
             OperatorRequest::BeginHistories(histories) => {
                 operator::begin_histories(self, &histories).await.map(|ids| codec::encode(&ids))
+            }
+            OperatorRequest::CreateCredential(identity) => {
+                let update = |table: &mut AccessTable| {
+                    table.add_credential(&identity).map(|()| identity.clone())
+                };
+                operator::update_access(self, "create-credential", update)
+                    .await
+                    .map(|version| codec::encode(&version))
+            }
+            OperatorRequest::RevokeCredential { id, time_ms } => {
+                let update = |table: &mut AccessTable| table.revoke_credential(&id, time_ms);
+                operator::update_access(self, "revoke-credential", update)
+                    .await
+                    .map(|version| codec::encode(&version))
             }
             OperatorRequest::Reset { lost_ids } => {
                 self.reset_group(&lost_ids).await.map(|()| Vec::new())

@@ -4,6 +4,7 @@
 use std::fmt;
 use std::sync::Arc;
 
+use pagegate_protocol::access::{HostIdentity, Label};
 use pagegate_protocol::{ClusterMap, MapDifference, NodeId, Role, ShardHistory, ShardId};
 use serde::{Deserialize, Serialize};
 
@@ -49,6 +50,10 @@ pub enum OperatorRequest {
     /// To the leader. Begins each history if its shard is still in that epoch, whose nodes have all
     /// stored its token. The response lists the shards that have their history.
     BeginHistories(Vec<(ShardId, u32, ShardHistory)>),
+    /// To the leader. The response is the version of a map that has the credential.
+    CreateCredential(HostIdentity),
+    /// To the leader. The response is the version of a map in which the credential is revoked.
+    RevokeCredential { id: Label, time_ms: u64 },
 }
 
 impl OperatorRequest {

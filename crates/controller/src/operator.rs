@@ -1,5 +1,8 @@
 //! The changes that an operator asks the leader for.
 
+use std::sync::Arc;
+
+use pagegate_protocol::access::{AccessTable, HostIdentity};
 use pagegate_protocol::{ClusterMap, NodeId, NodeInfo, ShardHistory, ShardId};
 use pagegate_transport::config::validate_address;
 
@@ -88,6 +91,33 @@ pub async fn begin_histories(
                 || map.shards.get(shard.0 as usize).is_some_and(|it| it.history == history)
         });
         Ok(begun.map(|(shard, ..)| *shard).collect())
+    })
+    .await
+}
+
+/// Returns the version of a map with the change of one credential that `update` makes. A change is
+/// logged as `action` before it is proposed, so that no crash leaves it without its line.
+pub async fn update_access(
+    controller: &Controller,
+    action: &'static str,
+    update: impl Fn(&mut AccessTable) -> Result<HostIdentity, String>,
+) -> Result<u64, Refusal> {
+    update_map(controller, |map, _| {
+        let previous_version = map.access.version;
+        let identity = update(Arc::make_mut(&mut map.access))?;
+        if map.access.version != previous_version {
+            map.version += 1;
+            tracing::info!(
+                target: "audit",
+                action,
+                credential = "admin",
+                subject = identity.id.as_str(),
+                namespace = identity.namespace.as_str(),
+                read_only = identity.is_read_only,
+                "an operator changes a credential"
+            );
+        }
+        Ok(map.version)
     })
     .await
 }

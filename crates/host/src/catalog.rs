@@ -88,8 +88,13 @@ async fn list_shard(store: Arc<StoreClient>, shard: ShardId) -> Result<Vec<Datab
     let (flusher, parse_reply) = (store.select_flusher(), ReplicaListing::from_reply);
     let (mut next_page, mut databases) = (Some(ListPage::First), Vec::new());
     while let Some(page) = next_page {
-        let build_request =
-            |config_epoch, token| Request::List { shard, config_epoch, token, page };
+        let build_request = |config_epoch, token| Request::List {
+            namespace: Default::default(),
+            shard,
+            config_epoch,
+            token,
+            page,
+        };
         let merge = |votes: &_, _: &[_]| ReplicaListing::merge_pages(votes);
         let logs;
         (logs, next_page) =

@@ -163,6 +163,12 @@ impl HostConfig {
         })
     }
 
+    /// Makes the host use the admin credential in `namespace`.
+    #[doc(hidden)]
+    pub fn select_namespace(&mut self, namespace: Option<pagegate_protocol::access::Label>) {
+        self.cluster.iter_mut().for_each(|cluster| cluster.namespace.clone_from(&namespace));
+    }
+
     pub(crate) fn validate(&self) -> Result<(), String> {
         let counts = [
             ("database_backlog_mib", self.database_backlog_mib, 1..=MAX_SIZE),

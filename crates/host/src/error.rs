@@ -121,6 +121,10 @@ pub enum Error {
     /// The storage nodes rejected the credential, or presented the wrong one.
     #[error("{0}")]
     Connect(String),
+    /// The credential is revoked, is unknown to the cluster, or is read-only and the call would fence
+    /// or write. An open or a delete that a revocation interrupted may have taken effect.
+    #[error("{0}")]
+    PermissionDenied(String),
     /// A file cannot be imported, or an export cannot replace it.
     #[error("cannot use file {path:?}: {reason}")]
     InvalidFile {

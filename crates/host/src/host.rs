@@ -102,6 +102,11 @@ impl Host {
         self.check_not_forked().map(|()| &self.context.store)
     }
 
+    fn get_writable_store(&self) -> Result<&Arc<StoreClient>, Error> {
+        self.context.store.connector.check_write_permission()?;
+        Ok(self.get_store()?)
+    }
+
     /// Starts a generation, which fences every earlier one. A drain fails the open.
     pub async fn open(
         &self,
@@ -109,6 +114,7 @@ impl Host {
         creates: bool,
         epoch: Option<u64>,
     ) -> Result<Arc<LocalGeneration>, Error> {
+        self.get_writable_store()?;
         let mode = if creates { OpenMode::ExistingOrCreate } else { OpenMode::Existing };
         let request = OpenRequest { epoch, ..build_open_request(name.clone(), mode) };
         let open = async {
@@ -228,7 +234,7 @@ impl Host {
 
     /// Fences the owner and deletes the database, unless its scheduler epoch is above `epoch`.
     pub async fn delete(&self, name: DatabaseName, epoch: Option<u64>) -> Result<(), Error> {
-        let store = self.get_store()?;
+        let store = self.get_writable_store()?;
         let deadline = self.wait_for_pending_closes(&name).await?;
         self.discard_local_state(&name);
         let request = OpenRequest { epoch, ..build_open_request(name.clone(), OpenMode::Delete) };
@@ -249,7 +255,7 @@ impl Host {
         mode: UploadMode,
         open_image: impl FnOnce() -> Result<I, Error> + Send + 'static,
     ) -> Result<(), Error> {
-        let store = self.get_store()?;
+        let store = self.get_writable_store()?;
         let _permit = store.admit_transfer().await;
         let image = Arc::new(store.runtime.run_blocking(open_image).await?);
         self.open_upload(name, mode).await?.write_image(image).await
@@ -258,7 +264,7 @@ impl Host {
     /// The first step of [`Self::import`]. With [`UploadMode::Replace`] it fences the owner, and other
     /// opens wait until the result is used or dropped.
     pub async fn open_upload(&self, name: DatabaseName, mode: UploadMode) -> Result<Upload, Error> {
-        let store = self.get_store()?;
+        let store = self.get_writable_store()?;
         if mode == UploadMode::Replace {
             self.wait_for_pending_closes(&name).await?;
         }

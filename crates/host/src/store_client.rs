@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
+use pagegate_protocol::access::AccessRefusal;
 use pagegate_protocol::{ClusterMap, PAGE_SIZE, REPLICA_COUNT, Reply, Request, Role};
 use pagegate_replication::client::ClientOptions;
 use pagegate_transport::ConnectError;
@@ -122,7 +123,7 @@ impl StoreClient {
             let duration = PROBE_TIMEOUT.min(config.open_timeout);
             probes.spawn_on(runtime.apply_timeout(duration, request_map), &runtime.handle);
         }
-        let mut result = Ok(());
+        let (mut result, mut has_refusal) = (Ok(()), false);
         while let Some(probe) = probes.join_next().await {
             match probe {
                 Ok(Ok(Ok(Some(Reply::Map(map))))) => {
@@ -134,6 +135,13 @@ impl StoreClient {
                         .map_err(|error| Error::Config(describe(error)))?;
                     cluster.install_map(&map);
                     return Ok(());
+                }
+                // One node that lacks the credential may have an old disk.
+                Ok(Ok(Err(ref error))) if let Some(refusal) = error.get_refusal() => {
+                    if has_refusal || matches!(refusal, AccessRefusal::Revoked(_)) {
+                        return Err(Error::PermissionDenied(refusal.to_string()));
+                    }
+                    has_refusal = true;
                 }
                 Ok(Ok(Err(error))) if error.is_permanent() => {
                     result = Err(Error::Connect(error.to_string()));

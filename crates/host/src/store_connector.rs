@@ -7,6 +7,7 @@ use pagegate_protocol::{NodeInfo, Reply, Request, codec};
 use pagegate_transport::{ConnectError, Connector, Link, LinkEvent, RpcClient};
 use tokio::sync::mpsc;
 
+use crate::error::Error;
 use crate::memory_store::MemoryStore;
 
 #[derive(Clone)]
@@ -34,6 +35,18 @@ impl StoreConnector {
                 Link::spawn(connector.clone(), node, queue_limit_bytes, handle_event)
             }
             Self::Memory(store) => store.spawn_link(node.id, queue_limit_bytes, handle_event),
+        }
+    }
+
+    /// Fails if the credential is read-only. The nodes would close the connection.
+    pub fn check_write_permission(&self) -> Result<(), Error> {
+        let Self::Network(connector) = self else { return Ok(()) };
+        match connector.get_identity().as_host().filter(|host| host.is_read_only) {
+            Some(host) => Err(Error::PermissionDenied(format!(
+                "credential {:?} is read-only, and the call would fence or change a database",
+                host.id.as_str()
+            ))),
+            None => Ok(()),
         }
     }
 

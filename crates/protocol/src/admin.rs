@@ -1,5 +1,6 @@
 //! Operator requests and status reports.
 
+use std::collections::BTreeSet;
 use std::fmt;
 use std::str::FromStr;
 use std::sync::Arc;
@@ -8,8 +9,9 @@ use std::time::Duration;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
+use crate::access::Label;
 use crate::founding::{Founding, StandbyReason, StandbyReport};
-use crate::{ClusterId, ClusterMap, NodeId, ShardId};
+use crate::{ClusterId, ClusterMap, NamespaceId, NodeId, ShardId};
 
 /// An injected round trip, uniform in `min..=max`. Written `25ms` or `15ms..40ms`.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -93,6 +95,19 @@ pub enum AdminRequest {
     Founding(FoundingRequest),
     /// A message about the archive, from an operator or a node. The storage node encodes it.
     Archive(Bytes),
+    /// Counts the databases in `shards`: of `namespace`, or of each. A host gets only its own.
+    GetUsage {
+        namespace: Option<NamespaceId>,
+        shards: BTreeSet<ShardId>,
+    },
+}
+
+/// The existing databases of a namespace, and the sum of their file sizes.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct NamespaceUsage {
+    pub namespace: Label,
+    pub databases: u64,
+    pub bytes: u64,
 }
 
 /// A step of a [founding](crate::founding). The reply is [`AdminReply::Running`] from a node that
@@ -121,6 +136,7 @@ pub enum AdminReply {
     Running(Arc<ClusterMap>),
     Standby(Box<StandbyReport>),
     Archive(Bytes),
+    Usage(Vec<NamespaceUsage>),
 }
 
 /// Why a node's replica of a shard is not complete.

@@ -80,8 +80,8 @@ impl Grant {
                 self.confine_id(database);
                 Senders::Clients
             }
-            Request::List { page, .. } => {
-                self.confine_scan(&mut NamespaceId::default(), page);
+            Request::List { namespace, page, .. } => {
+                self.confine_scan(namespace, page);
                 Senders::Clients
             }
             Request::GetCredit { .. } => Senders::Clients,
@@ -93,6 +93,12 @@ impl Grant {
             Request::GetMap { .. } | Request::Controller { .. } => Senders::All,
             Request::Admin { request, .. } => match request {
                 AdminRequest::GetStatus => Senders::All,
+                AdminRequest::GetUsage { namespace, .. } => {
+                    if let Self::Reader(own) | Self::Writer(own) = self {
+                        *namespace = Some(own);
+                    }
+                    Senders::Clients
+                }
                 AdminRequest::Archive(_) if self == Self::Node => Senders::Nodes,
                 AdminRequest::InjectFault(_)
                 | AdminRequest::DeclareIntact

@@ -120,6 +120,8 @@ pub enum Request {
     },
     /// Asks for a shard's databases. Answered by `Listing` or `Unavailable`.
     List {
+        /// The node replaces it with that of the connection.
+        namespace: crate::NamespaceId,
         shard: ShardId,
         config_epoch: u32,
         token: u64,

@@ -113,7 +113,11 @@ fn build_requests() -> Vec<Request> {
         Fault::Clear,
         Fault::StallDisk(max),
     ];
-    let admin = [AdminRequest::GetStatus, AdminRequest::DeclareIntact];
+    let admin = [
+        AdminRequest::GetStatus,
+        AdminRequest::GetUsage { namespace: None, shards: [shard].into() },
+        AdminRequest::DeclareIntact,
+    ];
     let founding = Founding { map: build_map(), voters: [NodeId(12)].into(), next_node_id: 16 };
     let founding_requests = [
         FoundingRequest::GetReport,
@@ -129,7 +133,13 @@ fn build_requests() -> Vec<Request> {
         Request::Prepare { database, config_epoch, generation, only_if_exists: true },
         Request::Confirm { database, config_epoch, generation, token },
         Request::Query { database, config_epoch, token },
-        Request::List { shard, config_epoch, token, page: ListPage::First },
+        Request::List {
+            namespace: 5.try_into().unwrap(),
+            shard,
+            config_epoch,
+            token,
+            page: ListPage::First,
+        },
         Request::Pull { database, token, request },
         Request::Copy { token, max_bytes: 46, is_paced: true, logs: vec![build_copy_request()] },
         Request::Probe { shard, config: CONFIG, token },

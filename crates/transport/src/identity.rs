@@ -50,6 +50,13 @@ impl Identity {
         })
     }
 
+    pub fn as_host(&self) -> Option<&HostIdentity> {
+        match self {
+            Self::Host(host) => Some(host),
+            Self::Node(_) | Self::Admin => None,
+        }
+    }
+
     pub fn get_role(&self) -> Role {
         match self {
             Self::Host(_) => Role::Host,

@@ -7,11 +7,13 @@ use std::time::Duration;
 use clap::{ArgGroup, Args, Parser, Subcommand};
 use humantime::parse_duration;
 use pagegate_archive::ArchiveUrl;
+use pagegate_protocol::access::Label;
 use pagegate_protocol::admin::Latency;
 use pagegate_protocol::{DEFAULT_RANGES_PER_NODE, DatabaseName};
 use pagegate_transport::config::DEFAULT_SHARD_COUNT;
 use pagegate_transport::expiry::{DEFAULT_LIFETIME_DAYS, MAX_LIFETIME_DAYS};
 
+use super::credential::CredentialCommand;
 use super::history::HistoryArguments;
 use crate::process::LogFormat;
 
@@ -22,6 +24,10 @@ pub struct Arguments {
     /// The client configuration, cluster.toml
     #[arg(long, global = true, env = "PAGEGATE_CLUSTER", value_name = "FILE")]
     pub cluster: Option<PathBuf>,
+    /// Use the databases of this namespace, with the admin credential [default: the namespace of
+    /// the host credential]
+    #[arg(long, global = true, value_name = "NS")]
+    pub namespace: Option<Label>,
     #[command(subcommand)]
     pub command: Command,
 }
@@ -33,6 +39,9 @@ pub enum Command {
     /// Create, start, change or recover a cluster
     #[command(subcommand)]
     Cluster(ClusterCommand),
+    /// Create, revoke or list the credentials of hosts
+    #[command(subcommand)]
+    Credential(CredentialCommand),
     /// Run one storage node until SIGINT or SIGTERM
     Store {
         /// The node's configuration, node-i.toml

@@ -6,6 +6,7 @@ use anyhow::{Result, bail};
 use indicatif::HumanBytes;
 use pagegate::DatabaseStatus;
 use pagegate_protocol::DatabaseName;
+use pagegate_protocol::admin::NamespaceUsage;
 use serde_json::json;
 
 use super::connect_host;
@@ -45,33 +46,38 @@ pub async fn print_status(
 ) -> Result<()> {
     let admin = AdminClient::from_file(config_path)?;
     let cluster = admin.get_cluster_status().await;
+    let usages = match name {
+        Some(_) => None,
+        None => crate::usage::measure_usage(&admin, &cluster).await,
+    };
     let errors: Vec<_> = cluster.nodes.iter().filter_map(|node| node.error.as_deref()).collect();
     if errors.len() == cluster.nodes.len() {
-        print_report(&cluster, None, is_json)?;
+        print_report((&cluster, &usages), None, is_json)?;
         bail!("no storage node answered: {}", errors[0]);
     }
     let Some(name) = name else {
-        print_report(&cluster, None, is_json)?;
+        print_report((&cluster, &usages), None, is_json)?;
         let (count, total_count) = (cluster.unavailable_shards, cluster.shard_count);
         anyhow::ensure!(count == 0, "{count} of {total_count} shards are unavailable");
         return Ok(());
     };
     let shard = admin.get_map().get_shard(name.to_id());
     if !admin.is_database_available(&cluster, name.to_id()).await {
-        print_report(&cluster, None, is_json)?;
+        print_report((&cluster, &usages), None, is_json)?;
         bail!("database {:?} is in shard {shard}, which is unavailable", name.as_str());
     }
     let database = connect_host(config_path).await?.get_database_status(name.as_str()).await?;
-    print_report(&cluster, Some(database), is_json)
+    print_report((&cluster, &usages), Some(database), is_json)
 }
 
 fn print_report(
-    cluster: &ClusterStatus,
+    (cluster, usages): (&ClusterStatus, &Option<Vec<NamespaceUsage>>),
     database: Option<DatabaseStatus>,
     is_json: bool,
 ) -> Result<()> {
     if is_json {
         let mut report = serde_json::to_value(cluster)?;
+        report["namespaces"] = serde_json::to_value(usages)?;
         if let Some(database) = database {
             report["database"] = json!({
                 "name": database.name,
@@ -85,6 +91,12 @@ fn print_report(
         return print_line(report);
     }
     print_text(cluster)?;
+    for NamespaceUsage { namespace, databases, bytes } in usages.iter().flatten() {
+        print_line(format_args!(
+            "namespace {namespace}: {databases} databases, {}",
+            HumanBytes(*bytes)
+        ))?;
+    }
     let Some(database) = database else { return Ok(()) };
     let nodes: Vec<_> = database.nodes.iter().map(ToString::to_string).collect();
     print_line(format_args!(

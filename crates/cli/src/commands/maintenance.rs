@@ -10,6 +10,7 @@ use pagegate_fs::Access;
 use pagegate_protocol::health::LAG_DETECTION_TIME;
 use pagegate_protocol::{NodeId, Role};
 use pagegate_transport::ClusterConfig;
+use pagegate_transport::credentials::Credential;
 
 use super::output::{print_diagnostic, print_line};
 use crate::admin::AdminClient;
@@ -117,7 +118,10 @@ pub async fn renew_certificates(config_path: &Path, day_count: u32) -> Result<()
     let authority = directory.load_authority(&config)?;
     let lifetime = Duration::from_secs(24 * 3600) * day_count;
     let renew_credential = |role, path: &Path| {
-        let pem = authority.issue_credential(role, lifetime)?;
+        // A host's file keeps its credential, and with that any revocation.
+        let current = Credential::load(&config.ca, path, role);
+        let identity = current.map_or(role.into(), |credential| credential.identity);
+        let pem = authority.issue_credential(identity, lifetime)?;
         replace_file(path, &pem, Access::Private)
     };
     renew_credential(Role::Host, &config.host_credential)?;

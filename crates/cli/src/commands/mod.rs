@@ -2,6 +2,7 @@
 
 mod arguments;
 mod cluster;
+mod credential;
 mod databases;
 mod demo;
 mod file_names;
@@ -17,11 +18,13 @@ mod sql;
 use std::io::Write;
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
+use std::sync::OnceLock;
 
 use anyhow::{Context, Result};
 use clap::Parser;
 use pagegate::{Host, HostConfig};
 use pagegate_protocol::NodeId;
+use pagegate_protocol::access::Label;
 use pagegate_protocol::admin::Fault;
 use pagegate_protocol::founding::FoundingKind;
 use pagegate_transport::build_runtime;
@@ -34,6 +37,9 @@ use crate::process::{LogFormat, QueuedStderr, initialize_logging};
 
 /// The threads of every command except `store`.
 const WORKER_THREAD_COUNT: usize = 2;
+
+/// The value of `--namespace`, which applies to every host of the process.
+static NAMESPACE: OnceLock<Label> = OnceLock::new();
 
 /// Runs the command in the process's arguments. A usage error exits with 2, and any other with 1.
 pub fn run_command_line() -> ExitCode {
@@ -67,6 +73,7 @@ pub fn run_command_line() -> ExitCode {
 
 fn run_in_runtime(arguments: Arguments) -> Result<()> {
     initialize_logging("warn", LogFormat::Text);
+    arguments.namespace.map(|namespace| NAMESPACE.set(namespace));
     let runtime = build_runtime(
         Builder::new_multi_thread().worker_threads(WORKER_THREAD_COUNT).enable_all(),
     )?;
@@ -84,6 +91,9 @@ async fn run_command(command: Command, config_path: Option<PathBuf>) -> Result<(
     let load_admin = || AdminClient::from_file(get_config_path()?);
     match command {
         Command::Store { .. } => unreachable!("`store` starts its own runtime"),
+        Command::Credential(command) => {
+            credential::run_credential_command(get_config_path()?, NAMESPACE.get(), command).await
+        }
         Command::Demo => demo::run_demo().await,
         Command::Cluster(ClusterCommand::Up(arguments)) => {
             cluster::run_local_cluster(arguments).await
@@ -199,5 +209,6 @@ fn load_host_config(config_path: &Path) -> Result<HostConfig> {
     let mut config = HostConfig::from_file(config_path)?;
     // The port belongs to the application, which may run on this machine with the same file.
     config.metrics_listen = None;
+    config.select_namespace(NAMESPACE.get().cloned());
     Ok(config)
 }

@@ -15,6 +15,9 @@ use crate::progress::Progress;
 
 pub(super) type Responder<T> = oneshot::Sender<Result<T, Error>>;
 
+/// A reply with its sender, or why no node will send one.
+pub(super) type RoutedReply = Result<(NodeId, Reply), Error>;
+
 pub(super) enum Command {
     Open {
         session: SessionId,
@@ -75,7 +78,7 @@ pub(super) enum Command {
     /// Routes the replies with `token` to `sender`, or ends that route.
     Route {
         token: u64,
-        sender: Option<mpsc::UnboundedSender<(NodeId, Reply)>>,
+        sender: Option<mpsc::UnboundedSender<RoutedReply>>,
     },
     RefreshMap,
     PollMap,

@@ -7,6 +7,7 @@ use pagegate_protocol::{NodeId, Reply, Request};
 use pagegate_replication::client::StopReason;
 use tokio::sync::mpsc;
 
+use super::command::RoutedReply;
 use super::{Command, FlusherThread};
 use crate::error::Error;
 
@@ -24,7 +25,7 @@ impl FlusherThread {
 pub(crate) struct Exchange {
     flusher: Arc<FlusherThread>,
     pub token: u64,
-    replies: mpsc::UnboundedReceiver<(NodeId, Reply)>,
+    replies: mpsc::UnboundedReceiver<RoutedReply>,
 }
 
 impl Exchange {
@@ -39,7 +40,7 @@ impl Exchange {
     }
 
     pub async fn receive(&mut self) -> Result<(NodeId, Reply), Error> {
-        self.replies.recv().await.ok_or(Error::Stopped(StopReason::FlusherFailed))
+        self.replies.recv().await.ok_or(Error::Stopped(StopReason::FlusherFailed))?
     }
 }
 

@@ -7,6 +7,7 @@ mod exchange;
 mod inbox;
 mod links;
 mod output;
+mod revocation;
 mod sampling;
 mod worker;
 mod writer;

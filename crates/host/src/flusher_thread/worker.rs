@@ -12,9 +12,12 @@ use rustc_hash::FxHashMap;
 use tokio::runtime::Runtime;
 use tokio::sync::{mpsc, watch};
 
+use super::command::RoutedReply;
 use super::links::{Links, NodeEvent};
 use super::output::{Output, PendingOpen};
+use super::revocation::find_revocation;
 use super::{Batch, ClusterView, Command, FlusherConfig, FlusherThread};
+use crate::error::Error;
 use crate::metrics::CommitSampler;
 
 /// The capacity that an inbox keeps after a burst.
@@ -55,7 +58,7 @@ struct Worker {
     maps: watch::Receiver<Arc<ClusterMap>>,
     output: Output,
     events: mpsc::UnboundedReceiver<NodeEvent>,
-    routes: FxHashMap<u64, mpsc::UnboundedSender<(NodeId, Reply)>>,
+    routes: FxHashMap<u64, mpsc::UnboundedSender<RoutedReply>>,
     max_frame_delay: Duration,
     start_time: Instant,
     is_shut_down: bool,
@@ -283,6 +286,12 @@ impl Worker {
                 false
             }
         };
+        if let Some(reason) = find_revocation(&event) {
+            self.output.stop_for_revocation(&reason, &mut self.client, now);
+            for route in self.routes.values() {
+                drop(route.send(Err(Error::PermissionDenied(reason.clone()))));
+            }
+        }
         *self.flusher.link_errors.lock() = self.output.links.list_errors();
         if is_bulk || matches!(event, LinkEvent::Silent(_) | LinkEvent::Resumed) {
             self.client.handle_read_link(node, is_up, now, &mut self.output);
@@ -325,7 +334,7 @@ impl Worker {
             | Reply::Changes { nonce: 0, token, .. }
             | Reply::Unavailable { nonce: 0, token, .. } => {
                 if let Some(sender) = self.routes.get(&token) {
-                    drop(sender.send((node, reply)));
+                    drop(sender.send(Ok((node, reply))));
                 }
             }
             reply => self.client.handle_reply(node, reply, now, &mut self.output),

@@ -113,6 +113,7 @@ async fn follow_database(
                 }
             }
             Err(StepError::StorageFull) => return StopReason::CopyLost,
+            Err(StepError::Revoked(reason)) => return StopReason::CredentialRevoked(reason),
             _ if success_time.elapsed() >= store.config.durability_timeout => {
                 return StopReason::DurabilityTimeout;
             }

@@ -45,6 +45,7 @@ pub(super) enum PrefetchFailure {
     NotFound,
     StorageFull,
     Unavailable(String),
+    Revoked(String),
 }
 
 impl PrefetchFailure {
@@ -60,6 +61,7 @@ impl PrefetchFailure {
                 cause: std::io::ErrorKind::StorageFull.into(),
             },
             Self::Unavailable(reason) => Error::Unavailable(reason),
+            Self::Revoked(reason) => Error::PermissionDenied(reason),
         }
     }
 }
@@ -76,6 +78,7 @@ pub(super) struct Step {
 
 pub(super) enum StepError {
     StorageFull,
+    Revoked(String),
     /// `duration` excludes the wait for the window while other prefetches got replies.
     Replica {
         reason: String,
@@ -164,6 +167,7 @@ impl PrefetchTask {
             Ok(state) if state.exists => state.head.position,
             Ok(_) => return Err(PrefetchFailure::NotFound),
             Err(Error::Unavailable(reason)) => return Err(PrefetchFailure::Unavailable(reason)),
+            Err(Error::PermissionDenied(reason)) => return Err(PrefetchFailure::Revoked(reason)),
             Err(error) => return Err(PrefetchFailure::Unavailable(error.to_string())),
         };
         let (deadline, mut failure_duration) =
@@ -192,6 +196,7 @@ impl PrefetchTask {
                 }
                 Ok(_) => (self.replica_number, self.next_page_index) = (self.replica_number + 1, 0),
                 Err(StepError::StorageFull) => return Err(PrefetchFailure::StorageFull),
+                Err(StepError::Revoked(reason)) => return Err(PrefetchFailure::Revoked(reason)),
                 Err(StepError::Replica { reason, duration }) => {
                     failure_duration += duration + MIN_POLL_INTERVAL;
                     if failure_duration >= self.store.config.open_timeout {
@@ -277,7 +282,9 @@ impl PrefetchTask {
                 Err(CopyError::StorageFull) => return Err(StepError::StorageFull),
                 Err(error) => error.to_string(),
             },
-            Err(reason) => reason,
+            Err(Error::PermissionDenied(reason)) => return Err(StepError::Revoked(reason)),
+            Err(Error::Unavailable(reason)) => reason,
+            Err(error) => error.to_string(),
         };
         self.replica_number += 1;
         self.failure_count = self.failure_count.saturating_add(1);
@@ -322,7 +329,7 @@ impl PrefetchTask {
         config_epoch: u32,
         request: ChangeRequest,
         is_poll: bool,
-    ) -> Result<Box<Changes>, String> {
+    ) -> Result<Box<Changes>, Error> {
         let mut exchange = self.flusher.start_exchange();
         let (database, token) = (self.name.to_id(), exchange.token);
         exchange
@@ -345,20 +352,19 @@ impl PrefetchTask {
             reply = exchange.receive() => reply,
             () = silence => {
                 self.traffic.record_timeout(node);
-                return Err(format!("it did not answer within {reply_timeout:?}"));
+                return Err(Error::Unavailable(format!("it did not answer within {reply_timeout:?}")));
             }
             () = sleep(MAX_REPLY_TIMEOUT) => {
-                return Err(format!("it did not answer within {MAX_REPLY_TIMEOUT:?}"));
+                return Err(Error::Unavailable(format!("it did not answer within {MAX_REPLY_TIMEOUT:?}")));
             }
         };
-        match reply {
-            Ok((_, Reply::Changes { changes, .. })) => {
+        match reply?.1 {
+            Reply::Changes { changes, .. } => {
                 self.traffic.record_reply(node);
                 Ok(changes)
             }
-            Ok((_, Reply::Unavailable { reason, .. })) => Err(reason),
-            Ok(_) => Err("its reply is of another kind".into()),
-            Err(error) => Err(error.to_string()),
+            Reply::Unavailable { reason, .. } => Err(Error::Unavailable(reason)),
+            _ => Err(Error::Unavailable("its reply is of another kind".into())),
         }
     }
 

@@ -11,13 +11,14 @@ use parking_lot::Mutex;
 use super::slow_calls::SlowCalls;
 use crate::progress::Progress;
 
-const STOP_REASONS: [&str; 7] = [
+const STOP_REASONS: [&str; 8] = [
     "closed",
     "fenced",
     "durability_timeout",
     "contradiction",
     "flusher_failed",
     "required_call_failed",
+    "credential_revoked",
     "internal_error",
 ];
 
@@ -73,6 +74,7 @@ impl HostMetrics {
             StopReason::Contradiction { .. } => "contradiction",
             StopReason::FlusherFailed => "flusher_failed",
             StopReason::RequiredCallFailed => "required_call_failed",
+            StopReason::CredentialRevoked(_) => "credential_revoked",
             StopReason::InternalError | StopReason::Forked | StopReason::CopyLost => {
                 "internal_error"
             }

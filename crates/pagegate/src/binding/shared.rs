@@ -36,9 +36,15 @@ pub fn drain_host(host: &Host, timeout: Duration) -> Vec<DatabaseName> {
     block_on(host.drain(timeout))
 }
 
-/// Returns a value that is equal for all configurations of one cluster.
+/// Returns a value that is equal for all configurations with the same rights to the same databases.
 pub fn load_authority_id(config: &HostConfig) -> Result<String, Error> {
-    config.get_cluster()?.load_authority_id().map_err(|error| Error::Config(error.to_string()))
+    let cluster = config.get_cluster()?;
+    let scope = cluster.load_authority_id().and_then(|authority_id| {
+        let identity = cluster.load_credential(pagegate_protocol::Role::Host)?.identity;
+        let host = identity.as_host().map(|host| (&host.namespace, host.is_read_only));
+        Ok(format!("{authority_id} {host:?}"))
+    });
+    scope.map_err(|error| Error::Config(error.to_string()))
 }
 
 /// One generation, which any number of connections share. Clones refer to the same generation.

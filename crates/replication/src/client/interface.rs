@@ -169,6 +169,9 @@ pub enum StopReason {
          cache_directory"
     )]
     CopyLost,
+    /// With a message that names the credential.
+    #[error("{0}")]
+    CredentialRevoked(String),
     #[error("the flusher terminated unexpectedly")]
     FlusherFailed,
     #[error("a required call was not applied")]

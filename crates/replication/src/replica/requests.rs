@@ -1,15 +1,16 @@
 //! Answers the requests of hosts and peers.
 
+use std::ops::Bound;
 use std::time::Duration;
 
 use pagegate_protocol::{
     ChangeRequest, DatabaseId, Generation, Incarnations, ListPage, ListedDatabase,
-    MAX_READ_PAGE_COUNT, PageSelection, Position, Record, RecordKind, Reply, Request, Role,
-    ShardId,
+    MAX_READ_PAGE_COUNT, NamespaceId, PageSelection, Position, Record, RecordKind, Reply, Request,
+    Role, ShardId,
 };
 
 use super::database::{Database, Placement};
-use super::{ConnectionId, LogChange, ReadKind, ReadTask, Replica, ReplicaOutput, list_page};
+use super::{ConnectionId, LogChange, ReadKind, ReadTask, Replica, ReplicaOutput};
 use crate::instrumentation::{Bug, count_branch, has_bug};
 
 const NOT_A_MEMBER: &str = "it is not a member of the shard";
@@ -67,9 +68,12 @@ impl Replica {
             Request::Query { database, token, .. } => {
                 (0, token, self.query(database, token).map(|r| output.send_reply(connection, &r)))
             }
-            Request::List { shard, token, page, .. } => {
-                (0, token, self.list(shard, token, page).map(|r| output.send_reply(connection, &r)))
-            }
+            Request::List { namespace, shard, token, page, .. } => (
+                0,
+                token,
+                self.list((namespace, shard), token, page)
+                    .map(|r| output.send_reply(connection, &r)),
+            ),
             Request::Pull { database, token, .. } => {
                 (0, token, self.serve_pull(connection, database, token, output))
             }
@@ -113,7 +117,9 @@ impl Replica {
                 return self.handle_compare(sender, shard, token, &logs, now, output);
             }
             Request::GetMap { known_version } if known_version < self.map.version => {
-                return output.send_reply(connection, &Reply::Map(self.map.clone()));
+                let map =
+                    if role == Role::Host { self.map.strip_access() } else { self.map.clone() };
+                return output.send_reply(connection, &Reply::Map(map));
             }
             Request::GetMap { .. } => {
                 return output.send_reply(connection, &Reply::MapVersion(self.map.version));
@@ -438,12 +444,25 @@ impl Replica {
         Ok(Reply::State { token, state, promised, durable_index, incarnations })
     }
 
-    fn list(&self, shard: ShardId, token: u64, page: ListPage) -> Result<Reply, Refusal> {
+    fn list(
+        &self,
+        (namespace, shard): (NamespaceId, ShardId),
+        token: u64,
+        page: ListPage,
+    ) -> Result<Reply, Refusal> {
         let incarnations = self.require_shard_vote(shard)?;
         let mut databases = Vec::new();
-        let (listed, next) =
-            list_page(&self.databases, self.map.get_id_range(shard), page, self.page_length);
-        for database in listed {
+        let (first, last) = self.map.get_id_range(shard).into_inner();
+        let start = match page {
+            ListPage::First => Bound::Included(first),
+            ListPage::After(id) => Bound::Excluded(id.clamp(first, last)),
+        };
+        // Other namespaces affect neither the length of the page nor its cursor.
+        let range = self.databases.range((start, Bound::Included(last)));
+        let mut remaining = range.filter(|(id, _)| id.get_namespace() == namespace);
+        let mut last_id = None;
+        for (id, database) in remaining.by_ref().take(self.page_length) {
+            last_id = Some(id.to_cursor());
             if !database.is_recovered() {
                 return Err(CATCHING_UP.into());
             }
@@ -456,6 +475,7 @@ impl Replica {
                 file_size,
             }));
         }
+        let next = remaining.next().and(last_id);
         Ok(Reply::Listing { token, databases, next, incarnations })
     }
 

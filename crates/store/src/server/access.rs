@@ -8,7 +8,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU32, Ordering::Relaxed};
 
 use pagegate_protocol::access::AccessTable;
-use pagegate_protocol::{DatabaseId, Record, RecordKind, Request};
+use pagegate_protocol::{DatabaseId, Record, RecordKind, Request, StartFormat};
 use pagegate_replication::replica::{ConnectionId, Log};
 use pagegate_transport::{Client, Identity};
 use parking_lot::Mutex;
@@ -92,17 +92,20 @@ impl ConnectedClients {
 /// Returns the action of `record` if it discards the contents of a database.
 fn find_audited_action(record: &Record) -> Option<&'static str> {
     match record.kind {
+        RecordKind::Start { format: StartFormat::Replacement { .. }, .. } => Some("replace"),
         RecordKind::Start { exists: false, .. } => Some("delete"),
         _ => None,
     }
 }
 
-/// Returns whether `log` shows that `record` is fenced, is a duplicate, or has no database to act on.
+/// Returns whether `log` shows that `record` is fenced, is a duplicate, or deletes an absent database.
 /// A log that lags shows nothing, and may apply the record later.
-fn has_no_effect(log: &Log, record: &Record) -> bool {
+fn has_no_effect(log: &Log, record: &Record, action: &str) -> bool {
     log.get_promised() > record.generation
         || log.get_head().generation == record.generation
-        || log.get_head().position == record.previous && !log.compute_state().exists
+        || action == "delete"
+            && log.get_head().position == record.previous
+            && !log.compute_state().exists
 }
 
 /// The audit event of one request.
@@ -120,8 +123,8 @@ impl AuditEvent {
     pub fn write_log(&self, client: &Client, node: &Node) {
         let Self(id, record, action) = self;
         let RecordKind::Start { name, .. } = &record.kind else { return };
-        let log = node.get_replica().get_log(*id);
-        if record.previous.index == 0 || log.is_some_and(|log| has_no_effect(log, record)) {
+        if has_no_effect(node.get_replica().get_log(*id).unwrap_or(&Log::default()), record, action)
+        {
             return;
         }
         let mut namespaces = node.get_map().access.iter_namespaces();

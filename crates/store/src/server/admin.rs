@@ -15,7 +15,10 @@ pub(super) async fn handle_request(
 ) -> AdminReply {
     if !matches!(
         request,
-        AdminRequest::GetStatus | AdminRequest::Founding(_) | AdminRequest::Archive(_)
+        AdminRequest::GetStatus
+            | AdminRequest::GetUsage { .. }
+            | AdminRequest::Founding(_)
+            | AdminRequest::Archive(_)
     ) {
         tracing::info!(?request, "an operator's request");
     }
@@ -23,6 +26,11 @@ pub(super) async fn handle_request(
         AdminRequest::GetStatus => return AdminReply::Status(Box::new(get_status(server))),
         AdminRequest::Archive(payload) => {
             return AdminReply::Archive(server.handle_archive_request(role, &payload).await.into());
+        }
+        AdminRequest::GetUsage { namespace, shards } => {
+            return AdminReply::Usage(
+                super::usage::measure_usage(server, namespace, &shards).await,
+            );
         }
         AdminRequest::DeclareIntact => {
             server.get_controller().declare_intact();

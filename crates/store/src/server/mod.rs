@@ -24,6 +24,7 @@ mod replies;
 mod requests;
 mod threads;
 mod transfers;
+mod usage;
 mod workers;
 
 use std::collections::HashMap;

@@ -114,6 +114,7 @@ fn generate_request(
             durable_index,
         },
         2 => Request::List {
+            namespace: Default::default(),
             shard: ShardId(durable_index as u32),
             config_epoch,
             token,

@@ -1,0 +1,44 @@
+# Revocation
+
+## Problem
+
+Once `credential revoke` has succeeded, no node may serve the credential, although any one node can return with an old or empty disk.
+
+## Design
+
+1. The map has a table of credentials with a version. A node admits a certificate only while the table lists exactly its identity.
+2. In the call that adopts a map, under the node's lock, the node marks the connections of revoked credentials.
+3. A probe's answer has the peer's version of the table. A start ignores an answer above its own version, and fetches the map. A shard
+   serves no client before it has probed both peers.
+4. The command polls each node's status, and succeeds when the same processes report a durable map with the revocation in two consecutive rounds.
+
+## Options
+
+| Question | Option | |
+|---|---|---|
+| How a start learns | Raise the epoch of every shard, which a probe already compares | No new field, but every move would restart its merge and every host would lose a round trip. |
+| | Rely on the `GetMap` that precedes the probes on a new link | An overloaded node defers a map, and nothing would test the order. |
+| | **The table's version in the answer** | Chosen |
+| When the command succeeds | Confirmations with each shard's incarnations, as votes have | A new message that grows with the shards. |
+| | **Two rounds with equal process nonces** | Chosen. The status already has the nonce and the durable version. |
+| What the table holds | Only revocations | They could never be dropped, and the list of credentials would be incomplete. |
+| | **Every credential** | Chosen. At the limit of 4,096, the oldest revoked entry makes room, and its certificate stays refused. |
+| When a host gives up | When a node closes its connection | Every trusted host would lose its tickets, since its open connections have the old key. |
+| | **When a handshake with the file's current key is refused as revoked** | Chosen. A revocation is final, so one node's answer suffices. |
+
+A node that lacks a credential may only have an old map. So "unknown" stops no generation, and fails `Host::connect` only if two nodes report it.
+
+## Model
+
+`crates/model-check/tests/revocation.rs` has three members, four restarts, and one lost disk at a time. The rule passes in 204,791 states. Five simpler
+ones fail: one round, two rounds without nonces, a confirmation before the fsync, a probe that ignores the version, and serving while probing.
+With one round: C confirms, returns with an old disk and probes A and B, which then get the map and confirm. The command succeeds while C serves the key.
+
+The model is abstract. `crates/replication/tests/revocation.rs` checks step 3 on the real replica, and the chaos run revokes the hosts' credential in every
+round, beside its disk fault. It probes each key before its revocation too, and requires an answer then.
+
+## Not covered
+
+- `cluster restore` takes the newest map of the copies, so it undoes later revocations.
+- A record that one replica accepted before the revocation can reach the others after it, by catch-up.
+- The keys of nodes and operators cannot be revoked.
