@@ -33,7 +33,7 @@ async fn run_round(host: &Host, concurrency: usize, sql: &'static str) -> Result
                     SCHEMA => host.open_or_create(&name).await?,
                     _ => host.open(&name).await?,
                 };
-                database.transaction(move |tx| tx.execute_batch(sql)).durable().await??;
+                database.transaction(move |tx| tx.execute_batch(sql)).durable().await?;
                 database.close().await?;
             }
             anyhow::Ok(())

@@ -27,11 +27,11 @@ use Class::*;
 fn list_permitted_classes(request: &Request) -> &'static [Class] {
     match request {
         Request::GetMap { .. }
-        | Request::Pull { .. }
         | Request::Controller { .. }
         | Request::Admin { request: AdminRequest::GetStatus, .. } => &[Reader, Writer, Node, Admin],
         Request::Query { .. }
         | Request::List { .. }
+        | Request::Pull { .. }
         | Request::ReadChanges { .. }
         | Request::GetCredit { .. }
         | Request::Admin { request: AdminRequest::GetUsage { .. }, .. } => &[Reader, Writer, Admin],
@@ -45,6 +45,7 @@ fn list_permitted_classes(request: &Request) -> &'static [Class] {
         Request::Admin { .. } | Request::PrepareHistory { .. } => &[Admin],
         Request::Probe { .. }
         | Request::Announce { .. }
+        | Request::Copy { .. }
         | Request::Compare { .. }
         | Request::GetPageDigest { .. }
         | Request::InstallMap(_)
