@@ -6,6 +6,7 @@
 
 mod disk;
 mod membership;
+mod revocation;
 
 use std::collections::BTreeMap;
 use std::fs::File;
@@ -23,6 +24,7 @@ use rustix::process::Signal;
 use tokio::time::{Instant, sleep, timeout};
 
 pub(super) use self::membership::Membership;
+use self::revocation::Revocations;
 use super::host::PROGRESS_TIMEOUT;
 use super::host_processes::{HostProcesses, read_monotonic_clock};
 use super::options::LocalOptions;
@@ -59,6 +61,8 @@ pub(super) enum FaultKind {
     KillDuringChange,
     /// A disk fault or the destruction of a node that is in a joint configuration.
     DamageDuringChange,
+    /// The hosts get a new credential, and their previous one is revoked.
+    RevokeCredential,
 }
 
 use FaultKind::*;
@@ -106,6 +110,7 @@ pub(super) struct Nemesis {
     schedules: [Vec<FaultKind>; 3],
     /// `None` if the nodes are fixed.
     membership: Option<Membership>,
+    revocations: Revocations,
 }
 
 impl Nemesis {
@@ -116,7 +121,7 @@ impl Nemesis {
         directory: &Path,
         options: &LocalOptions,
     ) -> Result<Self> {
-        let mut kinds = [&DISK_FAULTS[..], &OTHER_FAULTS].concat();
+        let mut kinds = [&DISK_FAULTS[..], &OTHER_FAULTS, &[RevokeCredential]].concat();
         if membership.is_some() {
             kinds.extend(MEMBERSHIP_FAULTS.iter().chain(&[KillDuringChange, DamageDuringChange]));
         }
@@ -131,6 +136,7 @@ impl Nemesis {
             outages: Vec::new(),
             schedules: Default::default(),
             membership,
+            revocations: Revocations::default(),
         })
     }
 
@@ -159,6 +165,8 @@ impl Nemesis {
             };
             self.inject_fault(kind).await?;
             if step == disk_fault_step {
+                // The copy of a disk then precedes the revocation, and its rollback may follow that.
+                self.start_revocation()?;
                 self.inject_fault(disk_fault).await?;
             }
             let gap = self.draw_duration(100, 2000);
@@ -173,6 +181,7 @@ impl Nemesis {
             self.wait_for(DETECTION_TIME).await?;
             self.wait_for_repair().await?;
         }
+        self.finish_revocation().await?;
         self.restart_hosts_without_seeds().await
     }
 
@@ -255,8 +264,8 @@ impl Nemesis {
                 return self.damage_disk(kind, node).await;
             }
             WipeWithLostSource => return self.wipe_with_lost_source(node).await,
-            AddNode | RemoveNode | KillDuringChange | DamageDuringChange => {
-                unreachable!("the membership module injects {kind:?}")
+            AddNode | RemoveNode | KillDuringChange | DamageDuringChange | RevokeCredential => {
+                unreachable!("another module injects {kind:?}")
             }
         };
         for target in targets {
@@ -336,6 +345,7 @@ impl Nemesis {
         let end = Instant::now() + duration;
         loop {
             self.check_processes()?;
+            self.poll_revocations().await?;
             let now = Instant::now();
             let due: Vec<_> = self.outages.extract_if(.., |outage| outage.end <= now).collect();
             for Outage { target, is_killed, .. } in due {
