@@ -34,6 +34,7 @@ import {
   type OpenOptions,
 } from "./open-options.js";
 import { Prefetch } from "./prefetch.js";
+import { convertTime } from "./room-functions.js";
 import { isInsideSection } from "./scheduler.js";
 import { Session } from "./session.js";
 import type {
@@ -41,6 +42,7 @@ import type {
   DatabaseActivity,
   DatabaseInfo,
   HostStatistics,
+  KeyRange,
   SlowCall,
 } from "./types.js";
 
@@ -296,6 +298,20 @@ export class Host extends EventEmitter<{ slowCall: [call: SlowCall] }> {
     // An `undefined` that stands for a prefix must not select every database.
     const checkedPrefix = arguments.length === 0 ? "" : checkString("prefix", prefix);
     return awaitNative(() => this.#native.list(checkedPrefix));
+  }
+
+  /**
+   * Lists the databases of `keyRange` whose wake time is at most `now`, the earliest first. A name is
+   * listed until a commit changes its time, also while its database is open. A shard without a quorum
+   * is omitted after two seconds; if the list would then be empty, it rejects with `UNAVAILABLE`.
+   */
+  async listDue(keyRange: KeyRange = {}, now: Date | number = Date.now()): Promise<string[]> {
+    checkArgumentCount("listDue()", arguments.length, 2);
+    checkOptions(keyRange, ["start", "end"]);
+    const start = checkInteger("start", keyRange.start ?? 0, 0, 2 ** 32);
+    const end = checkInteger("end", keyRange.end ?? 2 ** 32, start, 2 ** 32);
+    const nowMs = convertTime("now", now);
+    return start === end ? [] : awaitNative(() => this.#native.listDue(start, end - 1, nowMs));
   }
 
   /** Fences the owner and deletes the database. After `RetryableError` the outcome is unknown. */

@@ -82,6 +82,7 @@ export interface NativeHost {
   prefetch(name: string): Promise<NativePrefetch>;
   revokeCalls(): void;
   list(prefix: string): Promise<DatabaseInfo[]>;
+  listDue(firstKey: number, lastKey: number, nowMs: number): Promise<string[]>;
   delete(name: string, epoch: bigint | undefined, timeoutMs: number | undefined): Promise<void>;
   import(path: string, name: string): Promise<void>;
   export(name: string, path: string): Promise<void>;

@@ -35,6 +35,12 @@ export interface Message {
   payload: string | Buffer;
 }
 
+/** The results of `getPlacementKey` from `start`, or 0, up to but excluding `end`, or 2^32. */
+export interface KeyRange {
+  start?: number;
+  end?: number;
+}
+
 export interface DatabaseInfo {
   name: string;
   fileSize: number;

@@ -3,7 +3,7 @@
 use std::cell::RefCell;
 use std::collections::HashMap;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, UNIX_EPOCH};
 
 use napi::bindgen_prelude::{BigInt, Function, PromiseRaw};
 use napi::{Env, Result};
@@ -267,6 +267,19 @@ impl NativeHost {
                 .map(convert)
                 .collect()
         })
+    }
+
+    #[napi]
+    pub fn list_due<'env>(
+        &self,
+        env: &'env Env,
+        first_key: u32,
+        last_key: u32,
+        now_ms: i64,
+    ) -> Result<PromiseRaw<'env, Vec<String>>> {
+        let (host, now) = (self.host.clone(), UNIX_EPOCH + Duration::from_millis(now_ms as u64));
+        let future = async move { host.list_due(first_key..=last_key, now).await };
+        spawn_promise(env, future, |names| names.iter().map(ToString::to_string).collect())
     }
 
     #[napi]

@@ -45,6 +45,7 @@ test("every function refuses an extra argument", async () => {
     prefetch: [name],
     renderMetrics: [],
     list: [""],
+    listDue: [{}, 0],
     delete: [name, {}],
     import: [path, name],
     export: [name, path],

@@ -3,7 +3,7 @@
 import assert from "node:assert/strict";
 import { once } from "node:events";
 import { test } from "node:test";
-import { type Database, Host, type StoppedError } from "pagegate";
+import { type Database, getPlacementKey, Host, type StoppedError } from "pagegate";
 import { isPending, RecordingSocket } from "./cluster.js";
 
 const OPTIONS = { create: true, migrations: ["CREATE TABLE log (n)"] };
@@ -52,4 +52,36 @@ test("each host has its own store and its own limits", async () => {
   assert.throws(() => Host.createInMemory({ timeout: 1 }), { code: "CONFIG", message: /timeout/ });
   assert.throws(() => Host.createInMemory({ idle_timeout: "0s" }), { code: "CONFIG" });
   await db.close();
+});
+
+test("a wake time commits with its transaction, and is listed by time and key", async () => {
+  const host = Host.createInMemory();
+  const [early, late] = [await host.open("early", OPTIONS), await host.open("late", OPTIONS)];
+  await late.synchronousTransaction((tx) => tx.setWakeTime(new Date(2000))).durable();
+  const call = early.transaction(async (tx) => {
+    await tx.setWakeTime(1000.5);
+    await tx.trySavepoint(async (inner) => {
+      await inner.setWakeTime(null);
+      await inner.setWakeTime(new Date(NaN));
+    });
+    return tx.getWakeTime();
+  });
+  assert.equal(await call.durable(), 1000);
+  const key = getPlacementKey("late");
+  const lists = [
+    host.listDue({}, 999),
+    host.listDue({}, new Date(1000)),
+    host.listDue(),
+    host.listDue({ start: key, end: key + 1 }),
+    host.listDue({ start: key, end: key }),
+  ];
+  assert.deepEqual(await Promise.all(lists), [[], ["early"], ["early", "late"], ["late"], []]);
+  await assert.rejects(host.listDue({ start: 2, end: 1 }), { code: "USAGE" });
+  await assert.rejects(
+    early.transaction((tx) => tx.setWakeTime(undefined as never)),
+    { code: "USAGE" },
+  );
+  await early.transaction((tx) => tx.setWakeTime(null)).durable();
+  assert.deepEqual(await host.listDue(), ["late"]);
+  assert.deepEqual(await host.drain(30_000), []);
 });

@@ -11,6 +11,7 @@ mod call_failures;
 mod catalog;
 mod config;
 mod download;
+mod due;
 mod epoch_open;
 mod error;
 mod executor;

@@ -1,8 +1,9 @@
 //! The entry point: one process's connection to a cluster.
 
+use std::any::Any;
 use std::fmt;
 use std::path::Path;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use pagegate_host::{
@@ -25,7 +26,8 @@ use crate::room::{Room, Rooms};
 pub struct Host {
     pub(crate) inner: Arc<pagegate_host::Host>,
     context: Arc<QueueContext>,
-    rooms: Arc<Rooms>,
+    /// The [`Rooms`], whose destructor calls SQLite. The extension must not link that.
+    rooms: Arc<OnceLock<Arc<dyn Any + Send + Sync>>>,
 }
 
 impl Host {
@@ -111,7 +113,9 @@ impl Host {
         self.inner.check_not_forked()?;
         let settings = settings.into();
         let open_database = || self.open_with(name, settings.clone());
-        self.rooms.acquire_room(name.parse()?, &settings, open_database).await
+        let rooms = self.rooms.get_or_init(|| Arc::new(Rooms::default())).clone();
+        let rooms: Arc<Rooms> = rooms.downcast().expect("it has one type");
+        rooms.acquire_room(name.parse()?, &settings, open_database).await
     }
 
     /// Copies a database to this host's local files, without fencing or delaying its owner, and

@@ -26,6 +26,7 @@ mod call;
 mod call_result;
 mod database;
 mod delivery;
+mod due;
 mod files;
 mod gate;
 mod gated;

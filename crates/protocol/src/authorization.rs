@@ -84,6 +84,10 @@ impl Grant {
                 self.confine_scan(namespace, page);
                 Senders::Clients
             }
+            Request::ListDue { request, .. } => {
+                request.namespace = self.get_namespace().unwrap_or(request.namespace);
+                Senders::Clients
+            }
             Request::GetCredit { .. } => Senders::Clients,
             Request::Pull { database, .. } => {
                 self.confine_id(database);

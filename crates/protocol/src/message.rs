@@ -12,9 +12,9 @@ use serde::{Deserialize, Serialize};
 
 use crate::admin::{AdminReply, AdminRequest};
 use crate::{
-    ChangeRequest, Changes, ClusterMap, CopyPiece, CopyRequest, DatabaseId, DatabaseName,
-    Generation, Head, Incarnations, LogState, MapDifference, MemberState, NodeId, Position,
-    ProcessNonces, Record, ShardConfig, ShardId, StoredShard, TransferPart,
+    ChangeRequest, Changes, ClusterMap, CopyPiece, CopyRequest, DatabaseId, DatabaseName, DuePage,
+    DueRequest, Generation, Head, Incarnations, LogState, MapDifference, MemberState, NodeId,
+    Position, ProcessNonces, Record, ShardConfig, ShardId, StoredShard, TransferPart,
 };
 
 /// The unit of the share in [`Reply::Credit`].
@@ -210,6 +210,11 @@ pub enum Request {
         is_paced: bool,
         logs: Vec<CopyRequest>,
     },
+    /// Asks for the due databases of several shards. Answered by `DueListing`.
+    ListDue {
+        token: u64,
+        request: DueRequest,
+    },
 }
 
 impl Request {
@@ -223,6 +228,7 @@ impl Request {
                 | Self::Pull { .. }
                 | Self::Copy { .. }
                 | Self::List { .. }
+                | Self::ListDue { .. }
         )
     }
 }
@@ -404,6 +410,11 @@ pub enum Reply {
         token: u64,
         pieces: Vec<CopyPiece>,
         is_last: bool,
+    },
+    /// Answers `ListDue`, with a page for each of its shards on which the node votes.
+    DueListing {
+        token: u64,
+        pages: Vec<DuePage>,
     },
 }
 

@@ -142,6 +142,17 @@ fn build_requests() -> Vec<Request> {
         },
         Request::Pull { database, token, request },
         Request::Copy { token, max_bytes: 46, is_paced: true, logs: vec![build_copy_request()] },
+        Request::ListDue {
+            token,
+            request: DueRequest {
+                namespace: NamespaceId::MAX,
+                now: WakeTime::from_unix_ms(47),
+                cursors: vec![DueCursor {
+                    shard,
+                    after: Some((WakeTime::from_unix_ms(46), database)),
+                }],
+            },
+        },
         Request::Probe { shard, config: CONFIG, token },
         Request::Announce {
             shard,
@@ -285,6 +296,15 @@ fn build_replies() -> Vec<Reply> {
         Reply::Unavailable { nonce, token, reason: "reason".into() },
         Reply::State { token, state, promised, durable_index, incarnations },
         Reply::Listing { token, databases, next, incarnations },
+        Reply::DueListing {
+            token,
+            pages: vec![DuePage {
+                cursor: DueCursor { shard, after: None },
+                databases: vec![(WakeTime::from_unix_ms(46), "room".parse().unwrap())],
+                has_more: true,
+                incarnations,
+            }],
+        },
         Reply::Transfer { token, part },
         Reply::Probed {
             access_version: 43,

@@ -13,6 +13,7 @@
 
 pub mod client;
 pub mod database_copy;
+pub mod due_listing;
 pub mod export;
 pub mod instrumentation;
 pub mod listing;

@@ -2,7 +2,7 @@
 
 use std::rc::Rc;
 
-use pagegate_protocol::{FetchedPage, Page, count_pages};
+use pagegate_protocol::{FetchedPage, Page, WakeTime, count_pages};
 
 /// A database after one commit. It comes from what the host wrote, never from a patch.
 #[derive(Clone, Default, PartialEq, Eq)]
@@ -11,6 +11,7 @@ pub(crate) struct Contents {
     pub commit_sequence: u64,
     pub file_size: u64,
     pub pages: Vec<Rc<Page>>,
+    pub wake_time: Option<WakeTime>,
 }
 
 impl Contents {

@@ -34,6 +34,9 @@ struct Arguments {
     /// Takes points of the archive under the workload and the faults, and checks each.
     #[arg(long, conflicts_with = "load")]
     points: bool,
+    /// Sets wake times in some commits, and checks the listings of due databases.
+    #[arg(long, conflicts_with = "load")]
+    wake_times: bool,
     /// Enables a deliberate bug, such as SkipFence.
     #[arg(long, value_parser = parse_bug)]
     bug: Option<Bug>,
@@ -44,7 +47,8 @@ fn parse_bug(name: &str) -> Result<Bug, String> {
 }
 
 fn main() -> ExitCode {
-    let Arguments { seed, count, trace, no_faults, load, points, bug } = Arguments::parse();
+    let Arguments { seed, count, trace, no_faults, load, points, wake_times, bug } =
+        Arguments::parse();
     if !IS_INSTRUMENTED {
         eprintln!("the simulation needs debug assertions; build it with --profile simulation");
         return ExitCode::FAILURE;
@@ -63,6 +67,7 @@ fn main() -> ExitCode {
         is_traced: trace,
         has_load: load,
         has_points: points,
+        has_wake_times: wake_times,
     };
     let progress = if count > 1 { ProgressBar::new(count) } else { ProgressBar::hidden() };
     let start = Instant::now();

@@ -102,6 +102,17 @@ impl Oracle {
         *self.chain.last().expect("the chain has a root")
     }
 
+    /// Iterates over the contents at the durable head, and at each record that follows it.
+    pub fn iter_possible_contents(&self) -> impl Iterator<Item = &Contents> {
+        let durable = self.get_durable_head();
+        let mut positions = BTreeSet::from([durable]);
+        let entries = self.entries.range(durable..).filter(move |(position, entry)| {
+            **position == durable
+                || positions.contains(&entry.previous) && positions.insert(**position)
+        });
+        entries.map(|(_, entry)| &*entry.contents)
+    }
+
     /// Returns the last commit of `generation` on the durable chain, or 0.
     pub fn find_durable_sequence(&self, generation: Generation) -> u64 {
         let mut entries = self.chain.iter().rev().map(|position| self.get_entry(*position));
@@ -137,7 +148,7 @@ impl Oracle {
         );
         let before = &parent.contents;
         let contents = match (&record.kind, mode) {
-            (RecordKind::Batch, _) => {
+            (RecordKind::Batch | RecordKind::WakeBatch(_), _) => {
                 let is_later =
                     |commit: &&Rc<Contents>| commit.commit_sequence > before.commit_sequence;
                 committed.filter(is_later).expect("commit order: a batch has no new commit").clone()
@@ -221,6 +232,11 @@ impl Oracle {
             (state.exists, state.commit_sequence, state.file_size)
                 == (expected.exists, expected.commit_sequence, expected.file_size),
             "wrong state: database {database} has {state:?}; expected {expected:?}"
+        );
+        assert_eq!(
+            state.get_wake_time(),
+            expected.wake_time,
+            "wrong wake time: database {database}"
         );
     }
 

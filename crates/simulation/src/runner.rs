@@ -22,6 +22,8 @@ pub struct RunOptions {
     pub has_load: bool,
     /// Selects the seeds that take points of the archive.
     pub has_points: bool,
+    /// Adds wake times and their listings to the workload.
+    pub has_wake_times: bool,
 }
 
 /// A failed check or a panic of the production code.
@@ -45,6 +47,7 @@ impl fmt::Display for Failure {
         }
         write!(formatter, "{}", if options.has_load { " --load" } else { "" })?;
         write!(formatter, "{}", if options.has_points { " --points" } else { "" })?;
+        write!(formatter, "{}", if options.has_wake_times { " --wake-times" } else { "" })?;
         write!(formatter, "{}", if options.is_fault_free { " --no-faults" } else { "" })
     }
 }
@@ -102,6 +105,9 @@ pub fn run_seed(seed: u64, options: RunOptions) -> Report {
     } else {
         Profile::from_seed(seed)
     };
+    if options.has_wake_times {
+        profile.action_weights.push((crate::Action::ListDue, 15));
+    }
     if options.is_fault_free {
         profile.remove_faults();
     }

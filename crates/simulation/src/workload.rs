@@ -98,7 +98,16 @@ impl Write {
             _ => (page_count * PAGE_SIZE) as u64,
         };
         let commit_sequence = before.commit_sequence + 1;
-        (Contents { exists: true, commit_sequence, file_size, pages }, patches)
+        (
+            Contents {
+                exists: true,
+                commit_sequence,
+                file_size,
+                pages,
+                wake_time: before.wake_time,
+            },
+            patches,
+        )
     }
 }
 
@@ -121,6 +130,8 @@ pub enum Action {
     /// One request of a host's prefetch, which the first one starts.
     Prefetch,
     CommitCollision,
+    /// With it, some commits change their database's wake time.
+    ListDue,
 }
 
 impl Action {
@@ -160,6 +171,7 @@ impl Simulation {
             .collect();
         let is_host_paused = is_paused(host);
         match (action.unwrap_or(Action::Commit), self.random.choice(sessions)) {
+            (Action::ListDue, _) => self.check_due_listing(),
             (Action::Open(_) | Action::Export | Action::Prefetch, _) | (_, None)
                 if is_host_paused => {}
             (Action::Open(mode), _) => self.start_random_open(host, database, mode),

@@ -75,7 +75,7 @@ export class Room {
       .catch((error) => {
         // Nothing was applied. The page reconnects and repeats its request.
         console.error(`${this.db.name}: ${String(error)}`);
-        requester.close(CLOSE_CODE_TRY_AGAIN, "try again");
+        requester.closeAfterFlush(CLOSE_CODE_TRY_AGAIN, "try again");
       });
   }
 }

@@ -31,6 +31,7 @@ fn list_permitted_classes(request: &Request) -> &'static [Class] {
         | Request::Admin { request: AdminRequest::GetStatus, .. } => &[Reader, Writer, Node, Admin],
         Request::Query { .. }
         | Request::List { .. }
+        | Request::ListDue { .. }
         | Request::Pull { .. }
         | Request::ReadChanges { .. }
         | Request::GetCredit { .. }

@@ -22,6 +22,7 @@ mod sql;
 #[path = "../support/mod.rs"]
 mod support;
 mod transfers;
+mod wake_times;
 
 use pagegate::rusqlite::types::FromSql;
 use pagegate::rusqlite::{self, Connection};

@@ -331,6 +331,7 @@ impl Worker {
         match reply {
             Reply::State { token, .. }
             | Reply::Listing { token, .. }
+            | Reply::DueListing { token, .. }
             | Reply::Changes { nonce: 0, token, .. }
             | Reply::Unavailable { nonce: 0, token, .. } => {
                 if let Some(sender) = self.routes.get(&token) {

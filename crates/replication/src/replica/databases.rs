@@ -1,6 +1,7 @@
 //! The databases of a replica, divided into partitions that threads can change at the same time.
 
 mod saved_heads;
+mod wake_index;
 
 use std::collections::BTreeMap;
 use std::hash::{Hash, Hasher};
@@ -8,9 +9,10 @@ use std::ops::{Index, RangeBounds};
 use std::sync::Arc;
 
 use foldhash::HashMap;
-use pagegate_protocol::{ClusterMap, DatabaseId, ShardId};
+use pagegate_protocol::{ClusterMap, DatabaseId, Position, ShardId, WakeTime};
 
 use self::saved_heads::SavedHead;
+use self::wake_index::WakeIndex;
 use super::database::Database;
 use super::lag_counts::{LagCounts, ShardLagCounts};
 
@@ -42,6 +44,8 @@ pub struct LogPartition {
     listed_ids: Vec<DatabaseId>,
     /// The databases that changed while the partition was lent, and are not in `ChangedLogs`.
     pub(super) changed_ids: Vec<DatabaseId>,
+    /// The wake times that were appended while the partition was lent, in order.
+    pub(super) wake_times: Vec<(DatabaseId, Option<WakeTime>)>,
     /// That of [`Databases`], while the partition is lent.
     pause_number: u32,
 }
@@ -58,19 +62,22 @@ impl LogPartition {
         Some(&mut entry.database)
     }
 
-    /// Records what has become of the database `id`, whose part of `lag_counts` was `old`. Returns
-    /// false if it is in another partition.
+    /// Records what has become of the database `id`, whose part of `lag_counts` was `old` and whose head
+    /// was `old_head`. Returns false if it is in another partition.
     fn record_change(
         &mut self,
         id: &DatabaseId,
-        old: LagCounts,
-        lag_counts: &mut ShardLagCounts,
+        (old, old_head): (LagCounts, Position),
+        (lag_counts, wake_index): (&mut ShardLagCounts, &mut WakeIndex),
     ) -> bool {
         let Some(entry) = self.entries.get_mut(id) else { return false };
         if entry.database.dirty_since.is_some() {
             entry.add_to_list(&mut self.listed_ids);
         }
         lag_counts.apply_change((old, &entry.database));
+        if entry.database.log.get_head().position != old_head {
+            wake_index.update_log(*id, &entry.database.log);
+        }
         true
     }
 }
@@ -83,9 +90,10 @@ pub(super) struct Databases {
     /// While this is not 0, a database could be mistaken for absent, so every access panics.
     lent_count: usize,
     lag_counts: ShardLagCounts,
-    /// The database that was last borrowed for a change, with its part of `lag_counts`. Only it can
-    /// differ from those counts, or be dirty and not listed.
-    unrecorded: Option<(DatabaseId, LagCounts)>,
+    wake_index: WakeIndex,
+    /// The database that was last borrowed for a change, with its part of `lag_counts` and its head.
+    /// Only it can differ from those counts and from `wake_index`, or be dirty and not listed.
+    unrecorded: Option<(DatabaseId, (LagCounts, Position))>,
     /// The pauses of this process so far.
     pause_number: u32,
 }
@@ -98,7 +106,8 @@ impl Databases {
             partition_indexes: BTreeMap::new(),
             partitions: vec![LogPartition::default()],
             lent_count: 0,
-            lag_counts: ShardLagCounts::new(map),
+            lag_counts: ShardLagCounts::new(map.clone()),
+            wake_index: WakeIndex::new(map),
             unrecorded: None,
             pause_number: 0,
         }
@@ -123,7 +132,8 @@ impl Databases {
         let Entry { database, saved_head, .. } =
             self.partitions.iter_mut().find_map(|it| it.entries.get_mut(id))?;
         saved_head.save(self.pause_number, &database.log);
-        self.unrecorded = Some((*id, LagCounts::from_database(database)));
+        self.unrecorded =
+            Some((*id, (LagCounts::from_database(database), database.log.get_head().position)));
         Some(database)
     }
 
@@ -132,13 +142,13 @@ impl Databases {
             let is_found = self
                 .partitions
                 .iter_mut()
-                .any(|it| it.record_change(&id, old, &mut self.lag_counts));
+                .any(|it| it.record_change(&id, old, (&mut self.lag_counts, &mut self.wake_index)));
             assert!(is_found, "the change of {id} was not recorded before its removal");
         }
     }
 
     pub fn get_lag_counts(&self, shard: ShardId) -> LagCounts {
-        self.lag_counts.get_counts(shard, self.unrecorded.map(|(id, old)| (old, &*self[&id])))
+        self.lag_counts.get_counts(shard, self.unrecorded.map(|(id, (old, _))| (old, &*self[&id])))
     }
 
     fn find_partition(&self, id: &DatabaseId) -> Option<usize> {
@@ -168,6 +178,7 @@ impl Databases {
         self.record_last_change();
         let index = self.partition_indexes.remove(id)?;
         let database = self.partitions[index].entries.remove(id)?.database;
+        self.wake_index.set_time(*id, None);
         assert!(database.catch_up.is_none(), "the lagging database {id} was removed");
         Some(database)
     }
@@ -198,9 +209,9 @@ impl Databases {
             let Entry { database, saved_head, .. } =
                 partition.entries.get_mut(id).expect("the partition has it");
             saved_head.save(self.pause_number, &database.log);
-            let old = LagCounts::from_database(database);
+            let old = (LagCounts::from_database(database), database.log.get_head().position);
             update(database);
-            partition.record_change(id, old, &mut self.lag_counts);
+            partition.record_change(id, old, (&mut self.lag_counts, &mut self.wake_index));
         }
     }
 
@@ -257,7 +268,12 @@ impl Databases {
     }
 
     /// Returns the partition in its place.
-    pub fn return_partition(&mut self, index: usize, partition: LogPartition) -> &mut LogPartition {
+    pub fn return_partition(
+        &mut self,
+        index: usize,
+        mut partition: LogPartition,
+    ) -> &mut LogPartition {
+        partition.wake_times.drain(..).for_each(|(id, time)| self.wake_index.set_time(id, time));
         self.lent_count -= 1;
         self.partitions[index] = partition;
         &mut self.partitions[index]

@@ -5,7 +5,7 @@
 //! [`Replica`], and the [`LogPartition`] with that database. Such a request has the same effect and
 //! the same output as in [`Replica::handle_request`], which takes all others.
 
-use pagegate_protocol::{DatabaseId, Request, cpu_cache};
+use pagegate_protocol::{DatabaseId, RecordKind, Request, cpu_cache};
 
 use super::{ConnectionId, LogChange, LogPartition, Replica, ReplicaOutput};
 use crate::instrumentation::count_branch;
@@ -70,11 +70,15 @@ impl Replica {
                 && database.catch_up.is_none()
         });
         let Some(database) = database else { return Some(request) };
+        let mut wake_time = None;
         match request {
             Request::Append { record, durable_index, .. }
                 if database.log.is_extended_by(&record) && record.is_valid() =>
             {
                 count_branch("partition: record appended");
+                if let RecordKind::WakeBatch(time) = record.kind {
+                    wake_time = Some(time);
+                }
                 database.write(LogChange::Append { record, durable_index }, output);
             }
             Request::Sync { sent_index, durable_index, .. }
@@ -88,6 +92,9 @@ impl Replica {
         database.acknowledge(vote, output);
         if !database.is_changed {
             partition.changed_ids.push(id);
+        }
+        if let Some(time) = wake_time {
+            partition.wake_times.push((id, time));
         }
         None
     }

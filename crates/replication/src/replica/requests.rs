@@ -116,6 +116,9 @@ impl Replica {
                 let (sender, shard) = ((connection, node), (shard, config_epoch));
                 return self.handle_compare(sender, shard, token, &logs, now, output);
             }
+            Request::ListDue { token, request } => {
+                return output.send_reply(connection, &self.list_due(token, request));
+            }
             Request::GetMap { known_version } if known_version < self.map.version => {
                 let map =
                     if role == Role::Host { self.map.strip_access() } else { self.map.clone() };

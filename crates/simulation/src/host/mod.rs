@@ -3,6 +3,7 @@
 mod export;
 mod prefetch;
 mod session;
+mod wake_times;
 
 use std::collections::BTreeMap;
 use std::rc::Rc;
@@ -223,11 +224,12 @@ impl Simulation {
         }
         let session = self.sessions.get_mut(&id).expect("indexed above");
         assert!(session.state == SessionState::Open, "a scenario committed in {session:?}");
-        let (contents, mut patches) = write.apply(session.get_contents(), &mut self.random);
+        let (mut contents, mut patches) = write.apply(session.get_contents(), &mut self.random);
         let mut charge = 0;
         // The first commit of a replacement has every page, and is passed as a stream of chunks.
         if session.mode == OpenMode::Replace && session.commits.len() == 1 {
             patches.clear();
+            contents.wake_time = None;
             for (page, page_index) in contents.pages.iter().zip(0..) {
                 if page_index % 3 == 1 {
                     charge += compute_commit_charge(patches.len());
@@ -241,7 +243,8 @@ impl Simulation {
         session.backlog_bytes += charge;
         self.hosts[host].backlog_bytes += charge;
         self.oracles[session.database].add_ticket(session.generation, contents.commit_sequence);
-        session.commits.push(Rc::new(contents));
+        self.draw_wake_time(id, &mut contents);
+        self.get_session_mut(id).commits.push(Rc::new(contents));
         true
     }
 

@@ -3,9 +3,7 @@
 use std::collections::BTreeMap;
 use std::rc::Rc;
 
-use pagegate_protocol::{
-    FetchedPage, Generation, NodeId, Position, RecordKind, Request, SessionId,
-};
+use pagegate_protocol::{FetchedPage, Generation, NodeId, Position, Request, SessionId};
 use pagegate_replication::client::{Event, OpenError, OpenMode, OpenRequest, Opened, StopReason};
 use pagegate_replication::instrumentation::count_branch;
 use pagegate_replication::replica::Replica;
@@ -181,7 +179,7 @@ impl Simulation {
         let (position, committed) =
             (record.get_position(), session.find_commit(record.commit_sequence));
         if self.oracles[session.database].add_record(record, session.mode, committed)
-            && record.kind == RecordKind::Batch
+            && record.kind.is_batch()
         {
             session.batches.insert(record.commit_sequence, position);
         }

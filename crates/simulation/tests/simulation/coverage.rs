@@ -34,6 +34,10 @@ fn the_fixed_seeds_pass_and_reach_every_fault_and_branch() {
     assert!(report.failures.is_empty(), "{report}");
     let options = RunOptions { has_points: true, ..RunOptions::default() };
     report.branch_counts.extend(run_seeds(0..1, options, |_| ()).branch_counts);
+    let options = RunOptions { has_wake_times: true, ..RunOptions::default() };
+    let wake_report = run_seeds(0..100, options, |_| ());
+    assert!(wake_report.failures.is_empty(), "{wake_report}");
+    report.branch_counts.extend(wake_report.branch_counts);
 
     // Fewer than one seed in 300 reaches the branches of these scenarios.
     flushing::a_large_batch_is_atomic_across_checkpoints_and_power_loss();
