@@ -176,11 +176,6 @@ impl LocalGeneration {
         [this.extend(counts, 0), progress.get_working_set(), AddressRange::from_arc(account)]
     }
 
-    /// Requests the flusher's inbox, which the threads of other databases write to as well.
-    pub fn prefetch_inbox(&self) {
-        self.writer.prefetch_inbox();
-    }
-
     pub fn get_name(&self) -> &DatabaseName {
         &self.name
     }

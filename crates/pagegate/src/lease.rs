@@ -6,7 +6,8 @@
 //! ```
 //!
 //! Nothing is visible before the last step, so a call is applied as a whole or not at all. The wait
-//! for the backlog holds the turn, but neither a thread nor a connection.
+//! for the backlog holds the turn, but neither a thread nor a connection. Queued calls of one database
+//! pass the connection on with its pages, but each has its own SQLite transaction and its own commit.
 
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::pin::Pin;
@@ -254,7 +255,8 @@ impl Lease {
     pub(crate) fn try_commit(&mut self) -> Result<CommitStep, Failure> {
         let mut connection = self.take_connection();
         let end = connection.commit(|| self.timing.take().expect("a call commits once"));
-        self.release_connection(connection);
+        let is_applied = matches!(end, Ok(CommitEnd::Unchanged | CommitEnd::Published));
+        self.release_connection(connection, is_applied && self.turn.has_successor);
         let (state, result, verdict) = match end? {
             CommitEnd::Unchanged => (LeaseState::Applied, Ok(()), Verdict::Prefix),
             CommitEnd::Published => (LeaseState::Applied, Ok(()), Verdict::Commit),
@@ -319,17 +321,20 @@ impl Lease {
         if self.find_connection().is_some() {
             let mut connection = self.take_connection();
             let result = connection.roll_back();
-            self.release_connection(connection);
+            self.release_connection(connection, false);
             result?;
         }
         Ok(self.issue_ticket(Verdict::RolledBack))
     }
 
     #[inline]
-    fn release_connection(&mut self, connection: Box<SqlConnection>) {
+    fn release_connection(&mut self, connection: Box<SqlConnection>, is_passed_on: bool) {
         let Turn { queue, connections, .. } = &mut self.turn;
         connections.row_counts = connection.get_row_counts();
-        connections.release(connection);
+        match is_passed_on {
+            true => connections.pass_to_successor(connection),
+            false => connections.release(connection),
+        }
         // A call that outlasts `idle_timeout` has loaded pages since the database was trimmed.
         queue.generation.mark_used();
     }
@@ -358,6 +363,7 @@ impl Lease {
         let queue = self.turn.queue.clone();
         let task = Arc::new(LeaseTask(Mutex::new(Some((self, continue_call)))));
         queue.context.executor.submit(task, queue.affinity, Default::default());
+        queue.context.executor.expedite(queue.affinity);
     }
 
     /// Ends the call and its turn, unless they have ended.
@@ -369,7 +375,8 @@ impl Lease {
                 drop(self.try_roll_back().map_err(|it| self.convert_failure(it)))
             }
             LeaseState::Unpublished => self.turn.connections.discard_commit(),
-            LeaseState::NotApplied | LeaseState::Applied => {}
+            LeaseState::NotApplied => self.turn.connections.release_bound(),
+            LeaseState::Applied => {}
         }
         let state = std::mem::replace(&mut self.state, LeaseState::Ended);
         let generation = &self.turn.queue.generation;

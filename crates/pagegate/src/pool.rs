@@ -115,6 +115,8 @@ enum Sharing {
 pub(crate) struct ConnectionSource {
     /// The connection of the last call, unless that went to the pool or was closed.
     kept: Option<Box<SqlConnection>>,
+    /// The shared connection of the last call, if that has left it bound for its successor.
+    bound: Option<Box<SqlConnection>>,
     sharing: Sharing,
     pub row_counts: RowCounts,
 }
@@ -137,6 +139,10 @@ impl ConnectionSource {
         setup: Option<&ConnectionSetup>,
         pools: &ConnectionPools,
     ) -> Result<Box<SqlConnection>, Failure> {
+        if let Some(connection) = self.bound.take_if(|_| mode == CallMode::Transaction) {
+            return Ok(connection);
+        }
+        self.release_bound();
         let idle = self.kept.take().or_else(|| match &self.sharing {
             Sharing::Pool(pool) => pool.take_connection(),
             _ => None,
@@ -208,6 +214,24 @@ impl ConnectionSource {
         match &self.sharing {
             Sharing::Pool(pool) => connection.refresh_virtual_tables(&pool.key),
             _ => Ok(()),
+        }
+    }
+
+    /// As [`Self::release`], after a commit whose successor runs at once and with the same miss policy.
+    /// If it can, the connection keeps SQLite's cache and the lent pages for that call.
+    #[inline]
+    pub fn pass_to_successor(&mut self, connection: Box<SqlConnection>) {
+        match connection.prepare_successor() {
+            true => self.bound = Some(connection),
+            false => self.release(connection),
+        }
+    }
+
+    /// Releases the connection that the previous call has passed on, unless this one has taken it.
+    #[inline]
+    pub fn release_bound(&mut self) {
+        if let Some(connection) = self.bound.take() {
+            self.release(connection);
         }
     }
 

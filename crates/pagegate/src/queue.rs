@@ -6,6 +6,7 @@
 //! 2. `call_count` counts the turn, the scheduled job and the entries that will get a turn. While it is
 //!    0, there are no entries. Otherwise a turn exists, or the queue is in the executor with a job.
 //! 3. A barrier is resolved after the turns before it have ended, and before the next one starts.
+//! 4. A connection stays bound from one turn to the next only if the first `has_successor`.
 
 mod call_rate;
 
@@ -17,7 +18,7 @@ use std::time::Duration;
 use crossbeam_utils::CachePadded;
 use pagegate_host::{
     CoveredFailures, Error, Executor, GenerationOwner, LocalGeneration, ProcessMarker, StopReason,
-    Task, TicketId, TicketKind, WorkingSet,
+    Task, TicketId, TicketKind,
 };
 use pagegate_protocol::cpu_cache::AddressRange;
 use pagegate_vfs::ConnectionSetup;
@@ -145,16 +146,34 @@ impl State {
 pub(crate) struct Turn {
     pub queue: Arc<CallQueue>,
     pub connections: ConnectionSource,
+    /// Whether the next turn is a job's that is queued already, and will run at once on this thread.
+    pub has_successor: bool,
     has_ended: bool,
 }
 
 /// What follows the end of a turn, outside of any lock. Dropping it carries that out.
 #[derive(Default)]
 pub(crate) struct Continuation {
+    /// Boxed, because most turns have none.
+    waiters: Option<Box<Waiters>>,
+    /// The queue to submit, with the memory of its job.
+    scheduled: Option<(Arc<CallQueue>, AddressRange, Placement)>,
+}
+
+/// The entries other than jobs that the end of a turn has reached.
+#[derive(Default)]
+struct Waiters {
     barriers: Vec<(BarrierCallback, Ticket)>,
     closes: Vec<oneshot::Sender<()>>,
     request: Option<(oneshot::Sender<Turn>, Turn)>,
-    scheduled: Option<(Arc<CallQueue>, WorkingSet)>,
+}
+
+/// Where a job waits in its lane.
+#[derive(Clone, Copy)]
+enum Placement {
+    Successor,
+    Quiet,
+    Busy,
 }
 
 impl CallQueue {
@@ -257,13 +276,9 @@ impl CallQueue {
             state.entries.push_back(Entry::Job(job, admission));
             return Ok(());
         }
-        let working_set = self.schedule_job(&mut state, job);
-        let is_quiet = state.call_rate.is_quiet();
+        let (job_range, placement) = self.schedule_job(&mut state, job, false);
         drop(state);
-        match is_quiet {
-            true => executor.submit_with_priority(self.clone(), self.affinity, working_set),
-            false => executor.submit(self.clone(), self.affinity, working_set),
-        }
+        self.submit_job(job_range, placement);
         Ok(())
     }
 
@@ -272,7 +287,7 @@ impl CallQueue {
         let mut state = self.lock_if_open()?;
         self.count_new_call(&mut state)?;
         state.entries.push_back(Entry::Request(sender));
-        let continuation = (state.call_count == 1).then(|| self.advance(&mut state));
+        let continuation = (state.call_count == 1).then(|| self.advance(&mut state, false));
         drop(state);
         drop(continuation);
         Ok(())
@@ -356,29 +371,34 @@ impl CallQueue {
 
     /// Resolves the barriers at the front, and starts the next call. No turn exists.
     #[inline]
-    fn advance(self: &Arc<Self>, state: &mut State) -> Continuation {
+    fn advance(self: &Arc<Self>, state: &mut State, has_successor: bool) -> Continuation {
         let mut continuation = Continuation::default();
         let mut barrier_group: Option<BarrierGroup> = None;
         while let Some(entry) = state.entries.pop_front() {
             match entry {
                 Entry::Barrier(callback, failures) => {
                     let ticket = self.resolve_barrier(state, BarrierKind::Callback, failures);
-                    continuation.barriers.push((callback, ticket));
+                    continuation.get_waiters().barriers.push((callback, ticket));
                 }
                 Entry::Ticket(resolver, failures) => {
                     let ticket = self.resolve_barrier(state, BarrierKind::Ticket, failures);
                     resolver.set_ticket(ticket.clone(), barrier_group.get_or_insert_default());
-                    continuation.barriers.push((Box::new(|_| drop(resolver)), ticket));
+                    continuation
+                        .get_waiters()
+                        .barriers
+                        .push((Box::new(|_| drop(resolver)), ticket));
                 }
-                Entry::Close(sender) => continuation.closes.push(sender),
+                Entry::Close(sender) => continuation.get_waiters().closes.push(sender),
                 Entry::RejectedCall => state.record_rejection_at_front(),
                 Entry::Request(sender) if sender.is_closed() => self.count_ended_call(state),
                 Entry::Request(sender) => {
-                    continuation.request = Some((sender, Turn::new(self.clone(), state)));
+                    let turn = Turn::new(self.clone(), state);
+                    continuation.get_waiters().request = Some((sender, turn));
                     return continuation;
                 }
                 Entry::Job(job, _) => {
-                    continuation.scheduled = Some((self.clone(), self.schedule_job(state, job)));
+                    let (job_range, placement) = self.schedule_job(state, job, has_successor);
+                    continuation.scheduled = Some((self.clone(), job_range, placement));
                     return continuation;
                 }
             }
@@ -387,13 +407,33 @@ impl CallQueue {
         continuation
     }
 
-    /// Makes `job` the one that the executor runs, and returns the working set to submit.
+    /// Makes `job` the one that the executor runs, and returns the arguments of [`Self::submit_job`].
     #[inline]
-    fn schedule_job(self: &Arc<Self>, state: &mut State, job: Arc<dyn Job>) -> WorkingSet {
-        let [generation, progress, account] = self.generation_working_set;
+    fn schedule_job(
+        &self,
+        state: &mut State,
+        job: Arc<dyn Job>,
+        is_successor: bool,
+    ) -> (AddressRange, Placement) {
         state.delay.start_wait(self.context.executor.get_clock_ms());
-        let job = AddressRange::from_arc(state.scheduled_job.insert(job));
-        [AddressRange::from_arc(self), job, generation, progress, account]
+        let placement = match (is_successor, state.call_rate.is_quiet()) {
+            (true, _) => Placement::Successor,
+            (false, true) => Placement::Quiet,
+            (false, false) => Placement::Busy,
+        };
+        (AddressRange::from_arc(state.scheduled_job.insert(job)), placement)
+    }
+
+    #[inline]
+    fn submit_job(self: &Arc<Self>, job_range: AddressRange, placement: Placement) {
+        let [generation, progress, account] = self.generation_working_set;
+        let working_set = [AddressRange::from_arc(self), job_range, generation, progress, account];
+        let submit = match placement {
+            Placement::Successor => Executor::submit_successor,
+            Placement::Quiet => Executor::submit_with_priority,
+            Placement::Busy => Executor::submit,
+        };
+        submit(&self.context.executor, self.clone(), self.affinity, working_set);
     }
 
     fn count_ended_call(&self, state: &mut State) {
@@ -408,17 +448,24 @@ impl Task for CallQueue {
     fn run(self: Arc<Self>) {
         let mut state = self.state.lock();
         let job = state.scheduled_job.take().expect("a queue is submitted only with a job");
+        let mut has_request_ahead = false;
         let next_admission = state.entries.iter().find_map(|entry| match entry {
             Entry::Job(job, admission) => {
-                // It runs next on this thread, and the executor does not prefetch a successor.
+                // The executor does not prefetch a successor.
                 AddressRange::from_arc(job).prefetch_for_write();
                 Some(*admission)
             }
-            _ => None,
+            other => {
+                has_request_ahead |= matches!(other, Entry::Request(_));
+                None
+            }
         });
         state.entries.get(2).inspect(|entry| AddressRange::from_value(*entry).prefetch());
-        state.delay.end_wait(self.context.executor.get_clock_ms(), next_admission);
-        let turn = Turn::new(self.clone(), &mut state);
+        let executor = &self.context.executor;
+        state.delay.end_wait(executor.get_clock_ms(), next_admission);
+        let mut turn = Turn::new(self.clone(), &mut state);
+        turn.has_successor =
+            next_admission.is_some() && !has_request_ahead && executor.admit_successor();
         drop(state);
         job.run(turn);
     }
@@ -457,7 +504,8 @@ impl GenerationOwner for CallQueue {
 impl Turn {
     fn new(queue: Arc<CallQueue>, state: &mut State) -> Self {
         state.record_call();
-        Self { queue, connections: std::mem::take(&mut state.connections), has_ended: false }
+        let connections = std::mem::take(&mut state.connections);
+        Self { queue, connections, has_successor: false, has_ended: false }
     }
 
     /// Ends the turn, unless it has ended.
@@ -469,7 +517,7 @@ impl Turn {
         let mut state = self.queue.state.lock();
         state.connections = std::mem::take(&mut self.connections);
         self.queue.count_ended_call(&mut state);
-        let continuation = self.queue.advance(&mut state);
+        let continuation = self.queue.advance(&mut state, self.has_successor);
         // A result can outlive its database for long, and keeps the queue alive.
         if state.call_count == 0 && state.close_reason.is_some() {
             let connections = std::mem::take(&mut state.connections);
@@ -486,16 +534,23 @@ impl Drop for Turn {
     }
 }
 
+impl Continuation {
+    fn get_waiters(&mut self) -> &mut Waiters {
+        self.waiters.get_or_insert_default()
+    }
+}
+
 impl Drop for Continuation {
     #[inline]
     fn drop(&mut self) {
-        self.barriers.drain(..).for_each(|(callback, ticket)| callback(ticket));
-        self.closes.clear();
-        if let Some((sender, turn)) = self.request.take() {
-            drop(sender.send(turn));
+        if let Some(waiters) = self.waiters.take() {
+            let Waiters { barriers, closes, request } = *waiters;
+            barriers.into_iter().for_each(|(callback, ticket)| callback(ticket));
+            drop(closes);
+            drop(request.map(|(sender, turn)| sender.send(turn)));
         }
-        if let Some((queue, working_set)) = self.scheduled.take() {
-            queue.context.executor.submit_successor(queue.clone(), queue.affinity, working_set);
+        if let Some((queue, job_range, placement)) = self.scheduled.take() {
+            queue.submit_job(job_range, placement);
         }
     }
 }

@@ -301,9 +301,6 @@ impl DatabaseFile {
         self.is_size_queried = false;
         let Some(staging) = &self.staging else { return Ok(true) };
         let is_resized = staging.file_size != staging.committed_size;
-        if self.admitted.is_none() {
-            self.get_generation().prefetch_inbox();
-        }
         // The checks below, the change counter and the read-ahead all interpret the header.
         let is_plaintext =
             |it: &[u8]| it.first_chunk().is_some_and(|it| SqliteHeader(it).is_plaintext());

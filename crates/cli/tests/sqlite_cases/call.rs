@@ -94,6 +94,7 @@ pub type CallResult = Result<(), CallError<rusqlite::Error>>;
 pub struct Runs {
     outcomes: Arc<Mutex<Vec<Vec<Outcome>>>>,
     has_lent_pages: Arc<AtomicBool>,
+    is_successor: Arc<AtomicBool>,
 }
 
 impl Runs {
@@ -106,7 +107,13 @@ impl Runs {
         self.has_lent_pages.load(Relaxed)
     }
 
+    /// Returns whether the last run began with the lent pages of the previous call.
+    pub fn is_successor(&self) -> bool {
+        self.is_successor.load(Relaxed)
+    }
+
     fn run_closure(&self, plan: &Plan, transaction: &Transaction<'_>) -> rusqlite::Result<()> {
+        self.is_successor.store(transaction.count_lent_pages() > 0, Relaxed);
         let outcomes = plan
             .run_body(|statements, observe| run_on_transaction(transaction, statements, observe));
         self.outcomes.lock().unwrap().push(outcomes);

@@ -332,7 +332,7 @@ async fn shared_connections_have_the_same_results_as_own_ones() {
 }
 
 /// Alternates small transactions between databases that share their connections.
-async fn run_small_transactions(fixture: &Fixture, seed: u64) -> Vec<Case> {
+async fn run_small_transactions(fixture: &Fixture, seed: u64) -> Vec<(Case, bool)> {
     let (host_index, mut runs) = (seed as usize % fixture.hosts.len(), Vec::new());
     for index in 0..DATABASES_PER_THREAD {
         let (host, name) = (&fixture.hosts[host_index], format!("{seed}-{index}"));
@@ -377,7 +377,10 @@ async fn transactions_in_place_have_the_same_results_as_on_stock_sqlite() {
         && pagegate::rusqlite::version_number() >= 3_040_001
     {
         for case in [Case::Durable, Case::RolledBack, Case::Refused, Case::Dropped] {
-            assert!(counts.contains_key(&case), "no call with lent pages was {case:?}");
+            assert!(counts.contains_key(&(case, false)), "no call with lent pages was {case:?}");
+        }
+        for case in [Case::Durable, Case::RolledBack] {
+            assert!(counts.contains_key(&(case, true)), "no successor was {case:?}");
         }
     }
 }

@@ -7,6 +7,7 @@ mod differential;
 mod files;
 mod generations;
 mod generator;
+mod groups;
 mod in_place;
 mod model;
 mod planner;

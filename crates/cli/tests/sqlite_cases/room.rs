@@ -56,8 +56,8 @@ pub struct Room {
     /// Whether the two sides have run the same statements since they opened.
     are_counters_equal: bool,
     pub cases: Vec<Case>,
-    /// Those of the calls whose closure ended with lent pages.
-    pub in_place_cases: Vec<Case>,
+    /// Those of the calls whose closure began or ended with lent pages, and whether it began so.
+    pub in_place_cases: Vec<(Case, bool)>,
     /// Printed after a failure, if that happened in a call of this room.
     trace: Vec<String>,
     is_in_call: bool,
@@ -149,8 +149,10 @@ impl Room {
         let descriptions: Vec<_> = results.iter().map(|result| format!("{result:?}")).collect();
         let cases: Vec<_> =
             results.into_iter().map(|result| classify_result(result, successor.as_ref())).collect();
-        let in_place_cases = cases.iter().zip(&runs).filter(|(_, runs)| runs.has_lent_pages());
-        self.in_place_cases.extend(in_place_cases.map(|(case, _)| *case));
+        for (case, runs) in cases.iter().zip(&runs) {
+            let is_in_place = runs.has_lent_pages() || runs.is_successor();
+            self.in_place_cases.extend(is_in_place.then_some((*case, runs.is_successor())));
+        }
         let (mut has_dropped_failure, mut is_log_ended) = (false, false);
         let runs: Vec<_> = runs.iter().map(Runs::take_outcomes).collect();
         for (index, (plan, mut outcomes)) in plans.iter().zip(runs).enumerate() {

@@ -221,17 +221,22 @@ impl PageCache {
         Some(buffer)
     }
 
-    /// Ends [`Self::lend_page`]. Any buffer with the committed contents will do. With `is_changed`, those
-    /// are of the commit that has just begun.
+    /// Ends [`Self::lend_page`]. Any buffer with the committed contents will do.
     #[inline]
-    pub fn return_page(&mut self, page_index: u32, page: PageBuffer, is_changed: bool) {
+    pub fn return_page(&mut self, page_index: u32, page: PageBuffer) {
         // The cache of a generation that has stopped may have been cleared.
         let slot = self.table.find_slot_mut(page_index);
         let Some(slot) = slot.filter(|slot| slot.get_page().is_none()) else { return };
         slot.replace_flag(INTERIOR, is_interior_page(&*page));
         slot.put_buffer(page);
         self.lent_count -= 1;
-        if is_changed && slot.replace_flag(SAVED, false) {
+    }
+
+    /// Records that the commit that has just begun has changed the lent page `page_index`.
+    #[inline]
+    pub fn record_changed_page(&mut self, page_index: u32) {
+        let slot = self.table.find_slot_mut(page_index);
+        if slot.is_some_and(|slot| slot.replace_flag(SAVED, false)) {
             self.local.remove(page_index);
         }
     }

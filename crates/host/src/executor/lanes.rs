@@ -9,7 +9,7 @@
 //! 3. A lane's `successor` is set only by the thread that has the lane. Whoever takes the lane away
 //!    moves it to the queue, so a thread that blocks holds up no other task.
 
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::atomic::Ordering::{AcqRel, Acquire, Relaxed, Release, SeqCst};
 use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64, AtomicUsize};
@@ -25,9 +25,11 @@ use rustix::time::{ClockId, clock_gettime};
 
 use super::task_queue::{QueuedTask, Task, TaskQueue};
 
-/// How long a thread without work sleeps before it gives up its lane. Tasks that arrive meanwhile
-/// wake nobody, which saves more CPU than the SQL of a small transaction takes.
-const IDLE_WAIT_DURATION: Duration = Duration::from_micros(150);
+/// The longest time for which a thread without work sleeps before it gives up its lane. Tasks that
+/// arrive meanwhile wake nobody, which saves more CPU than the SQL of two small transactions takes.
+const MAX_IDLE_WAIT: Duration = Duration::from_micros(400);
+/// That time until the thread has made a commit, which tells it the round trip.
+const INITIAL_IDLE_WAIT: Duration = Duration::from_micros(150);
 
 /// How long a thread without a lane is kept.
 const SPARE_TIMEOUT: Duration = Duration::from_secs(10);
@@ -114,12 +116,19 @@ struct Assignment {
     lanes: Arc<Lanes>,
     lane_index: usize,
     activity: u64,
-    /// The `activity` of the expected successor, and when the first of its series was submitted.
+    /// The `activity` of the expected successor, and when the first of its series was admitted.
     successor: Option<(u64, Instant)>,
 }
 
 thread_local! {
     static ASSIGNMENT: RefCell<Option<Assignment>> = const { RefCell::new(None) };
+    static IDLE_WAIT: Cell<Duration> = const { Cell::new(INITIAL_IDLE_WAIT) };
+}
+
+/// Sets the delay that this thread may add to a task by sleeping without work, up to a limit.
+#[inline]
+pub(crate) fn set_idle_wait(duration: Duration) {
+    IDLE_WAIT.set(duration);
 }
 
 /// Returns the index of the lane whose task this thread runs, if it is a library thread.
@@ -156,20 +165,33 @@ impl Usage {
 }
 
 impl Assignment {
-    /// Makes `task` the next one of this thread, or returns it.
-    fn set_successor(&mut self, task: QueuedTask) -> Option<QueuedTask> {
+    /// Returns whether the running task's series has time for another.
+    fn admit_successor(&mut self) -> bool {
         let now = Instant::now();
-        let series = self.successor.take().filter(|(activity, _)| *activity >= self.activity);
+        let series = self.successor.filter(|(activity, _)| *activity >= self.activity);
         let start_time = series.map_or(now, |(_, start_time)| start_time);
+        let is_admitted = now - start_time < SUCCESSOR_DURATION;
+        self.successor = is_admitted.then_some((self.activity + 2, start_time));
+        is_admitted
+    }
+
+    /// Makes `task` the next one of this thread, or returns it.
+    fn set_successor(&self, task: QueuedTask) -> Option<QueuedTask> {
         let current = &self.lanes.lanes[self.lane_index].current;
         let mut successor = current.successor.lock();
         let has_lane = current.activity.load(Relaxed) == self.activity;
-        if !has_lane || successor.is_some() || now - start_time >= SUCCESSOR_DURATION {
-            return Some(task);
+        let is_admitted = self.successor.is_some_and(|(activity, _)| activity == self.activity + 2);
+        if has_lane && is_admitted && successor.is_none() {
+            successor.replace(task)
+        } else {
+            Some(task)
         }
-        self.successor = Some((self.activity + 2, start_time));
-        successor.replace(task)
     }
+}
+
+/// Returns whether a successor of this thread's task may precede the other tasks of its lane.
+pub(super) fn admit_successor() -> bool {
+    ASSIGNMENT.with_borrow_mut(|it| it.as_mut().is_some_and(Assignment::admit_successor))
 }
 
 impl Lane {
@@ -211,7 +233,7 @@ impl Lanes {
     pub fn submit_successor(self: &Arc<Self>, task: QueuedTask, affinity: usize) {
         let mut task = Some(task);
         let _ = ASSIGNMENT.try_with(|assignment| {
-            if let Some(assignment) = &mut *assignment.borrow_mut()
+            if let Some(assignment) = &*assignment.borrow()
                 && Arc::ptr_eq(&assignment.lanes, self)
             {
                 task = task.take().and_then(|task| assignment.set_successor(task));
@@ -354,7 +376,7 @@ impl Lanes {
             stolen.into_iter().for_each(|task| queue.tasks.push_task(task));
         }
         if queue.tasks.count_tasks() == 0 {
-            lane.task_expedited.wait_for(&mut queue, IDLE_WAIT_DURATION);
+            lane.task_expedited.wait_for(&mut queue, IDLE_WAIT.get().min(MAX_IDLE_WAIT));
         }
         let next_task = queue.tasks.pop_task();
         queue.has_thread = next_task.is_some();

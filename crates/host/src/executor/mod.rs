@@ -14,6 +14,7 @@ mod tests;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
+pub(crate) use lanes::set_idle_wait;
 pub use lanes::{block_on, get_lane_index};
 pub use task_queue::{Task, WorkingSet};
 
@@ -50,8 +51,15 @@ impl Executor {
         self.0.submit(QueuedTask { task, working_set, priority: Priority::High }, affinity);
     }
 
-    /// As [`Self::submit`], for a task that uses the same memory as the one that this thread runs.
-    /// Within a time limit it runs next, so a host that has fallen behind needs less CPU for each task.
+    /// Returns whether a successor of the task that this thread runs may precede the other tasks of its
+    /// lane. A series of them has a time limit.
+    #[inline]
+    pub fn admit_successor(&self) -> bool {
+        lanes::admit_successor()
+    }
+
+    /// As [`Self::submit`], for a task that uses the same memory as the one that this thread runs. If
+    /// it was admitted it runs next, so a host that has fallen behind needs less CPU for each task.
     pub fn submit_successor(&self, task: Arc<dyn Task>, affinity: usize, working_set: WorkingSet) {
         let task = QueuedTask { task, working_set, priority: Priority::Normal };
         self.0.submit_successor(task, affinity);

@@ -31,7 +31,7 @@ const SHRINK_UTILIZATION: f64 = 0.8;
 const SHRINK_TICK_COUNT: u32 = 100;
 
 /// Inactive lanes get threads while the queued tasks would take the others longer than this.
-const MAX_BACKLOG_DURATION: Duration = Duration::from_millis(1);
+const MAX_BACKLOG_DURATION: Duration = Duration::from_millis(2);
 
 #[derive(Clone, Copy, Default)]
 struct Observation {

@@ -4,6 +4,7 @@ use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 
+use super::task_queue::{Priority, QueuedTask, TaskQueue};
 use super::{Executor, Task, block_on};
 
 const TIMEOUT: Duration = Duration::from_secs(60);
@@ -85,6 +86,7 @@ impl Task for RepeatedTask {
     fn run(self: Arc<Self>) {
         std::thread::sleep(self.sleep_duration);
         if !self.is_stopped.load(Relaxed) {
+            self.executor.admit_successor();
             self.executor.submit_successor(self.clone(), 0, Default::default());
         }
     }
@@ -111,4 +113,40 @@ fn tasks_that_sleep_briefly_activate_further_lanes() {
         std::thread::sleep(Duration::from_millis(1));
     }
     task.is_stopped.store(true, Relaxed);
+}
+
+#[test]
+fn successor_of_a_task_that_blocks_runs_on_another_thread() {
+    let (executor, (sender, receiver)) = (Arc::new(Executor::start(1).unwrap()), mpsc::channel());
+    let shared_executor = executor.clone();
+    submit(&executor, 0, move || {
+        let (successor_sender, successor_receiver) = mpsc::channel();
+        let successor = move || successor_sender.send(()).unwrap();
+        let successor = Arc::new(FunctionTask(Mutex::new(Some(Box::new(successor)))));
+        assert!(shared_executor.admit_successor());
+        shared_executor.submit_successor(successor, 0, Default::default());
+        sender.send(successor_receiver.recv_timeout(TIMEOUT)).unwrap();
+    });
+    assert_eq!(receiver.recv(), Ok(Ok(())));
+}
+
+#[test]
+fn high_priority_precedes_queued_tasks_but_does_not_starve_them() {
+    let (mut queue, order) = (TaskQueue::default(), Arc::new(Mutex::new(Vec::new())));
+    for (index, priority) in
+        [[Priority::Normal; 40], [Priority::High; 40]].concat().into_iter().enumerate()
+    {
+        let order = order.clone();
+        let task = FunctionTask(Mutex::new(Some(Box::new(move || order.lock().push(index)))));
+        queue.push_task(QueuedTask {
+            task: Arc::new(task),
+            working_set: Default::default(),
+            priority,
+        });
+    }
+    while let Some(task) = queue.pop_task() {
+        task.prefetch_and_unwrap().run();
+    }
+    let expected = [40..56, 0..1, 56..72, 1..2, 72..80, 2..40].into_iter().flatten();
+    assert_eq!(*order.lock(), expected.collect::<Vec<_>>());
 }

@@ -86,6 +86,16 @@ pub(super) enum Command {
     Shutdown,
 }
 
+impl Command {
+    #[inline]
+    pub fn find_commit_session(&self) -> Option<SessionId> {
+        match self {
+            Self::Commit { session, .. } | Self::LargeCommit { session, .. } => Some(*session),
+            _ => None,
+        }
+    }
+}
+
 #[derive(Default)]
 pub(super) struct Batch {
     pub commands: Vec<Command>,

@@ -4,12 +4,14 @@ use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 use std::time::{Duration, Instant};
 
+use crossbeam_utils::CachePadded;
 use pagegate_protocol::{NodeId, REPLICA_COUNT};
 use pagegate_transport::ConnectError;
-use parking_lot::{Mutex, MutexGuard};
+use parking_lot::Mutex;
 use tokio::sync::Notify;
 
-use super::command::{Batch, Command};
+use super::command::Command;
+use super::commit_inbox::CommitInbox;
 use crate::error::Error;
 
 /// A refused record is sent again several times in this time, so an older refusal has ended.
@@ -17,7 +19,7 @@ const REFUSAL_LIFETIME: Duration = Duration::from_secs(2);
 
 #[derive(Default)]
 pub(super) struct Inbox {
-    pub(super) batch: Batch,
+    pub(super) commands: Vec<Command>,
     /// Whether the thread waits for `wakeup`. Otherwise it will look at the inbox by itself.
     pub(super) is_parked: bool,
     pub(super) has_terminated: bool,
@@ -26,7 +28,9 @@ pub(super) struct Inbox {
 #[derive(Default)]
 #[repr(align(128))]
 pub(crate) struct FlusherThread {
-    pub(super) inbox: Mutex<Inbox>,
+    pub(super) commits: CommitInbox,
+    /// The other commands. Each is handled after the commits that were pushed before it.
+    pub(super) inbox: CachePadded<Mutex<Inbox>>,
     pub(super) wakeup: Notify,
     pub(super) last_token: AtomicU64,
     /// The latest refusal of a record, with its time and its node.
@@ -37,15 +41,11 @@ pub(crate) struct FlusherThread {
 
 impl FlusherThread {
     pub(super) fn submit(&self, command: Command) {
-        self.push_command(self.inbox.lock(), command);
-    }
-
-    pub(super) fn push_command(&self, mut inbox: MutexGuard<'_, Inbox>, command: Command) {
+        let mut inbox = self.inbox.lock();
         if inbox.has_terminated {
-            inbox.batch.patch_bytes.clear();
             return;
         }
-        inbox.batch.commands.push(command);
+        inbox.commands.push(command);
         let is_parked = std::mem::take(&mut inbox.is_parked);
         drop(inbox);
         if is_parked {

@@ -2,6 +2,7 @@
 
 mod cluster;
 mod command;
+mod commit_inbox;
 mod config;
 mod exchange;
 mod inbox;

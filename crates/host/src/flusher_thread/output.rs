@@ -92,7 +92,8 @@ impl Output {
         sessions.clone().for_each(cpu_cache::prefetch);
         for running in sessions {
             AddressRange::from_value(&*running.account).prefetch_for_write();
-            AddressRange::from_value(&*running.progress).prefetch_for_write();
+            running.progress.get_working_set().prefetch_for_write();
+            running.samples.prefetch_oldest_calls();
         }
         for SessionProgress { session, flushed, released_bytes } in self.undelivered.drain(..) {
             if let Some(running) = self.sessions.get_mut(&session) {

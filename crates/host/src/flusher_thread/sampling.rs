@@ -2,13 +2,25 @@
 
 use std::time::{Duration, Instant};
 
-use pagegate_protocol::{NodeId, SessionId};
+use pagegate_protocol::{NodeId, SessionId, cpu_cache};
 use pagegate_replication::client::Client;
 
 use super::output::Output;
 use crate::metrics::{CallTiming, Timestamp};
 
 impl Output {
+    /// Loads the entries of `sessions` into the CPU's cache.
+    pub fn prefetch_sessions(&self, sessions: impl Iterator<Item = SessionId>) {
+        let entries = sessions.filter_map(|session| self.sessions.get(&session));
+        entries.for_each(|running| cpu_cache::prefetch(&running.samples));
+    }
+
+    /// Loads what [`Self::sample_commit`] reaches through those entries.
+    pub fn prefetch_samples(&self, sessions: impl Iterator<Item = SessionId>) {
+        let entries = sessions.filter_map(|session| self.sessions.get(&session));
+        entries.for_each(|running| running.samples.prefetch_newest_call());
+    }
+
     /// Counts a commit of `session`, and keeps its `timing` until it is durable.
     #[inline]
     pub fn sample_commit(&mut self, session: SessionId, timing: CallTiming) {

@@ -4,6 +4,7 @@ use std::future::poll_fn;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use pagegate_protocol::cpu_cache::AddressRange;
 use pagegate_protocol::{ClusterMap, NodeId, Reply, Request, codec};
 use pagegate_replication::client::{Client, PREFETCH_COUNT, StopReason, TICK_INTERVAL};
 use pagegate_transport::{LinkEvent, PreciseTimer, defer_log};
@@ -20,9 +21,15 @@ use super::{Batch, ClusterView, Command, FlusherConfig, FlusherThread};
 use crate::error::Error;
 use crate::metrics::CommitSampler;
 
-/// The capacity that an inbox keeps after a burst.
-const RETAINED_PATCH_BYTES: usize = 1 << 20;
-const RETAINED_COMMAND_COUNT: usize = 4096;
+/// The capacity that each batch of the inbox keeps after a burst.
+const RETAINED_PATCH_BYTES: usize = 256 << 10;
+const RETAINED_COMMAND_COUNT: usize = 1024;
+
+/// How much of each list of a batch, which another core has written, is requested at once.
+const PREFETCHED_BATCH_BYTES: usize = 4 << 10;
+
+/// The share of the frame delay for which a library thread without work may sleep.
+const IDLE_WAIT_SHARE: f32 = 0.4;
 
 /// The wait for further commits adds at most half of a round trip divided by this to the mean ticket.
 const FRAMES_PER_ROUND_TRIP: u32 = 8;
@@ -85,17 +92,21 @@ impl Worker {
     /// While commits keep arriving, the thread polls the inbox once in each `frame_delay`, so that
     /// no commit has to wake it. Otherwise it parks. A reply wakes it in both cases.
     async fn run(mut self, mut timer: PreciseTimer) {
-        let mut batch = Batch::default();
+        let (mut commits, mut commands) = (self.flusher.commits.create_batches(), Vec::new());
         let (mut next_tick_time, mut frame_delay) = (Instant::now(), self.max_frame_delay);
         while !self.is_shut_down {
             let iteration_time = Instant::now();
             {
                 let mut inbox = self.flusher.inbox.lock();
                 inbox.is_parked = false;
-                std::mem::swap(&mut inbox.batch, &mut batch);
+                std::mem::swap(&mut inbox.commands, &mut commands);
             }
-            let has_commits = !batch.patch_bytes.is_empty();
-            self.handle_batch(&mut batch);
+            // These include every commit that precedes one of the commands.
+            self.flusher
+                .commits
+                .collect_batches(&mut commits, frame_delay.mul_f32(IDLE_WAIT_SHARE));
+            let has_commits = commits.iter().any(|batch| !batch.patch_bytes.is_empty());
+            self.handle_round(&mut commits, &mut commands);
             self.flush_links();
             // The links write, the runtime polls the sockets, and the links read.
             tokio::task::yield_now().await;
@@ -150,7 +161,7 @@ impl Worker {
     async fn park(&mut self, deadline: Option<Instant>) {
         {
             let mut inbox = self.flusher.inbox.lock();
-            if !inbox.batch.commands.is_empty() {
+            if !inbox.commands.is_empty() || !self.flusher.commits.try_park() {
                 return;
             }
             inbox.is_parked = true;
@@ -173,38 +184,49 @@ impl Worker {
         }
     }
 
-    fn handle_batch(&mut self, batch: &mut Batch) {
+    fn handle_round(&mut self, commits: &mut [Batch], commands: &mut Vec<Command>) {
         let now = self.start_time.elapsed();
         if self.maps.has_changed().unwrap_or(false) {
             let map = self.maps.borrow_and_update().clone();
             self.client.install_map(map, now, &mut self.output);
             self.client.set_earlier_configs(self.cluster.get_earlier_configs());
         }
-        let probed_session = match batch.commands.choose(&mut rand::rng()) {
-            Some(Command::Commit { session, .. } | Command::LargeCommit { session, .. }) => {
-                Some(*session)
-            }
-            _ => None,
-        };
-        let mut commands = batch.commands.drain(..);
-        while commands.len() > 0 {
-            let next_commands = commands.as_slice().iter().take(PREFETCH_COUNT);
-            self.client.prefetch_sessions(next_commands.filter_map(|command| match command {
-                Command::Commit { session, .. } => Some(*session),
-                _ => None,
-            }));
-            for command in commands.by_ref().take(PREFETCH_COUNT) {
-                self.handle_command(command, &batch.patch_bytes, now);
-            }
+        let random = &mut rand::rng();
+        let batch = commits.choose_weighted(random, |batch| batch.commands.len());
+        let probed_session =
+            batch.ok().and_then(|it| it.commands.choose(random)?.find_commit_session());
+        for batch in commits.iter_mut().filter(|batch| !batch.commands.is_empty()) {
+            self.handle_commits(batch, now);
         }
-        drop(commands);
+        commands.drain(..).for_each(|command| self.handle_command(command, &[], now));
+        commands.shrink_to(RETAINED_COMMAND_COUNT);
         self.client.flush(now, &mut self.output);
         if let Some(session) = probed_session {
             self.output.start_probes(&self.client, session, now);
         }
-        batch.patch_bytes.clear();
-        batch.patch_bytes.shrink_to(RETAINED_PATCH_BYTES);
-        batch.commands.shrink_to(RETAINED_COMMAND_COUNT);
+    }
+
+    fn handle_commits(&mut self, Batch { commands, patch_bytes }: &mut Batch, now: Duration) {
+        for range in
+            [AddressRange::from_value(&**commands), AddressRange::from_value(&**patch_bytes)]
+        {
+            AddressRange { length: range.length.min(PREFETCHED_BATCH_BYTES), ..range }.prefetch();
+        }
+        let mut remaining = commands.drain(..);
+        while remaining.len() > 0 {
+            let next_commands = remaining.as_slice().iter().take(PREFETCH_COUNT);
+            let sessions = next_commands.filter_map(Command::find_commit_session);
+            self.output.prefetch_sessions(sessions.clone());
+            self.client.prefetch_sessions(sessions.clone());
+            self.output.prefetch_samples(sessions);
+            for command in remaining.by_ref().take(PREFETCH_COUNT) {
+                self.handle_command(command, patch_bytes, now);
+            }
+        }
+        drop(remaining);
+        patch_bytes.clear();
+        patch_bytes.shrink_to(RETAINED_PATCH_BYTES);
+        commands.shrink_to(RETAINED_COMMAND_COUNT);
     }
 
     fn handle_command(&mut self, command: Command, patch_bytes: &[u8], now: Duration) {
@@ -350,8 +372,9 @@ impl Drop for Worker {
         self.output.wake_tasks();
         let mut inbox = self.flusher.inbox.lock();
         inbox.has_terminated = true;
-        let batch = std::mem::take(&mut inbox.batch);
+        let commands = std::mem::take(&mut inbox.commands);
         drop(inbox);
-        drop(batch);
+        drop(commands);
+        self.flusher.commits.close();
     }
 }

@@ -9,9 +9,11 @@ use pagegate_replication::client::{
 };
 use tokio::sync::oneshot;
 
+use super::commit_inbox::InboxPosition;
 use super::{Command, FlusherThread};
 use crate::backlog::Account;
 use crate::error::Error;
+use crate::executor::get_lane_index;
 use crate::metrics::CallTiming;
 use crate::progress::Progress;
 
@@ -38,7 +40,7 @@ impl FlusherThread {
             responder,
         });
         let (opened, progress) = response.await.map_err(|_| StopReason::FlusherFailed)??;
-        Ok((Writer { guard, progress, account }, opened))
+        Ok((Writer { guard, progress, account, position: InboxPosition::default() }, opened))
     }
 }
 
@@ -80,6 +82,7 @@ pub(crate) struct Writer {
     guard: SessionGuard,
     pub progress: Arc<Progress>,
     pub account: Arc<Account>,
+    position: InboxPosition,
 }
 
 impl Writer {
@@ -94,26 +97,34 @@ impl Writer {
         let generation = Generation { nonce: session.to_nonce(0), ..Generation::default() };
         let progress = Progress::new(generation, state.get_timeline(), state.commit_sequence);
         let guard = SessionGuard { flusher, session };
-        Self { guard, progress: Arc::new(progress), account }
+        Self { guard, progress: Arc::new(progress), account, position: InboxPosition::default() }
     }
 
     /// Appends a commit whose charge the caller has reserved. May take the contents of `patches`.
     pub fn commit(&self, patches: &mut Vec<u8>, file_size: u64, timing: CallTiming) {
-        let SessionGuard { ref flusher, session } = self.guard;
-        if patches.len() > MAX_COPIED_PATCH_BYTES {
-            let patches = std::mem::take(patches);
-            return flusher.submit(Command::LargeCommit { session, file_size, patches, timing });
+        let session = self.guard.session;
+        self.push_commit(|patch_bytes| {
+            if patches.len() > MAX_COPIED_PATCH_BYTES {
+                let patches = std::mem::take(patches);
+                return Command::LargeCommit { session, file_size, patches, timing };
+            }
+            let start = patch_bytes.len();
+            patch_bytes.extend_from_slice(patches);
+            Command::Commit { session, file_size, patches: start..patch_bytes.len(), timing }
+        });
+    }
+
+    #[inline]
+    fn push_commit(&self, build_command: impl FnOnce(&mut Vec<u8>) -> Command) {
+        let FlusherThread { commits, wakeup, .. } = &*self.guard.flusher;
+        if commits.push_command(get_lane_index(), &self.position, build_command) {
+            wakeup.notify_one();
         }
-        let mut inbox = flusher.inbox.lock();
-        let start = inbox.batch.patch_bytes.len();
-        inbox.batch.patch_bytes.extend_from_slice(patches);
-        let patches = start..start + patches.len();
-        flusher.push_command(inbox, Command::Commit { session, file_size, patches, timing });
     }
 
     /// Appends the leading patches of the next commit. The caller has reserved a commit's charge.
     pub fn add_chunk(&self, patches: Vec<u8>) {
-        self.guard.flusher.submit(Command::Chunk { session: self.guard.session, patches });
+        self.push_commit(|_| Command::Chunk { session: self.guard.session, patches });
     }
 
     pub fn report_slow_call(&self, timing: CallTiming) {
@@ -131,11 +142,6 @@ impl Writer {
         let request = ReadRequest { page_indexes, min_flushed, priority };
         self.guard.flusher.submit(Command::Fetch { session, request, responder });
         self.receive_response(response)
-    }
-
-    pub fn prefetch_inbox(&self) {
-        pagegate_protocol::cpu_cache::AddressRange::from_value(&self.guard.flusher.inbox)
-            .prefetch_for_write();
     }
 
     /// Ends the session without a flush.

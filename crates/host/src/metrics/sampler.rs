@@ -5,6 +5,7 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use pagegate_protocol::cpu_cache::{self, AddressRange};
 use pagegate_protocol::{DatabaseName, SessionId};
 use parking_lot::Mutex;
 
@@ -116,6 +117,19 @@ impl SessionSamples {
     pub fn new(metrics: Arc<HostMetrics>, progress: Arc<Progress>, name: DatabaseName) -> Self {
         let (calls, committed_sequence) = (VecDeque::new(), progress.get_flushed());
         Self { metrics, progress, name, calls, committed_sequence, snapshot_sequence: 0 }
+    }
+
+    /// Loads what [`Self::add_commit`] writes to into the CPU's cache.
+    #[inline]
+    pub fn prefetch_newest_call(&self) {
+        let newest = self.calls.back().map(AddressRange::from_value);
+        newest.inspect(|range| range.extend(0, range.length).prefetch_for_write());
+    }
+
+    /// Loads what [`Self::end_calls`] reads into the CPU's cache.
+    #[inline]
+    pub fn prefetch_oldest_calls(&self) {
+        self.calls.iter().take(2).for_each(cpu_cache::prefetch);
     }
 
     #[inline]

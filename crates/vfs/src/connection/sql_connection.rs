@@ -3,6 +3,8 @@
 //! ```text
 //! open -> ( bind -> load_schema -> [read_schema_key] -> begin -> get_transaction*
 //!                -> commit | roll_back -> unbind )*
+//!
+//! commit -> prepare_successor -> begin | unbind
 //! ```
 //!
 //! Invariants, which [`SqlConnection::unbind`] and [`SqlConnection::bind`] assert:
@@ -11,6 +13,8 @@
 //!    no generation.
 //! 2. A call begins with the pragmas, objects, parsed schema and statistics of a new connection. One
 //!    that may differ is closed, which no later call can notice. Only a session keeps its state.
+//!
+//! A successor skips both, and so finds SQLite's cache as a second transaction on a local file would.
 
 use std::any::Any;
 use std::cell::OnceCell;
@@ -445,6 +449,25 @@ impl SqlConnection {
             // SAFETY: the statement belongs to this connection, and its owner has leaked it.
             unsafe { ffi::sqlite3_reset(statement) };
         }
+    }
+
+    /// Returns whether the next transaction of the bound generation may begin without
+    /// [`Self::unbind`] and [`Self::bind`]. That holds only if the call that has just committed has
+    /// left nothing but unchanged lent pages, so that every other event takes the ordinary path.
+    #[inline]
+    pub fn prepare_successor(&self) -> bool {
+        let (state, file) = (&*self.state, self.state.file.borrow());
+        state.phase.get() == Phase::Library
+            && state.reuse.get() == Reuse::SameKey
+            && state.schema_state.get() == SchemaState::Loaded
+            && state.cache_flush.get() == CacheFlush::Never
+            && state.implicit_rollback.get() == ImplicitRollback::None
+            && state.failure.borrow().is_none()
+            && state.is_autocommit()
+            && !state.has_lock()
+            && !file.has_staged_writes()
+            && !file.get_generation().is_read_only()
+            && state.in_place.borrow_mut().continue_lending()
     }
 
     /// Ends the call, and returns which calls the connection can serve next. It is closed unless that

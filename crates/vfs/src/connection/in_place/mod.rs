@@ -14,7 +14,7 @@
 //! 2. While pages are lent, SQLite's cache holds no others but page 1, and the file has no staged
 //!    write. SQLite therefore spills none, and writes a lent page only in its COMMIT.
 //! 3. While pages are lent, the file reads no page but the first from the host's cache.
-//! 4. The host's cache gets a changed page back only together with the publication of its patch.
+//! 4. The host's cache gets a changed page back only after the publication of its patch.
 
 mod journal;
 mod page_cache;
@@ -102,6 +102,20 @@ impl InPlacePages {
         }
     }
 
+    /// Keeps the pages lent for another transaction, and returns true, if all have their committed
+    /// contents and that transaction has room for as many again.
+    #[inline]
+    pub fn continue_lending(&mut self) -> bool {
+        let is_committed = |entry: &Entry| {
+            !entry.is_pinned && matches!(entry.state, PageState::Private | PageState::Clean)
+        };
+        let can_continue = self.lending == Lending::On
+            && self.entries.len() <= MAX_PAGE_COUNT / 2
+            && self.entries.iter().all(is_committed);
+        self.is_confirmed &= !can_continue;
+        can_continue
+    }
+
     pub fn count_lent_pages(&self) -> usize {
         self.entries.iter().filter(|entry| entry.state != PageState::Private).count()
     }
@@ -187,7 +201,6 @@ impl InPlacePages {
         }
         let generation = file.get_generation();
         generation.check_running()?;
-        generation.prefetch_inbox();
         let mut patches = EncodedPatches::new();
         let mut previous_key = NO_KEY;
         // A patch list is in page order, and a commit has few pages.
@@ -228,13 +241,18 @@ impl InPlacePages {
         self.admitted.is_some()
     }
 
-    /// Publishes that commit. After an error the pages stay lent.
+    /// Publishes that commit. The pages stay lent.
     #[inline]
     pub fn publish(&mut self, file: &DatabaseFile, timing: CallTiming) -> Result<u64, StopReason> {
         let mut patches = self.admitted.take().expect("a commit has been admitted");
         patches.publish(file.get_generation(), timing, |cache, _| {
             cache.begin_commit(count_pages(cache.get_file_size()), cache.get_file_size());
-            self.return_pages(cache, true);
+            for (key, entry) in self.keys.iter().zip(&mut self.entries) {
+                if matches!(entry.state, PageState::Written(_)) {
+                    entry.state = PageState::Clean;
+                    cache.record_changed_page(key - 1);
+                }
+            }
         })
     }
 
@@ -244,7 +262,7 @@ impl InPlacePages {
     pub fn end_call(&mut self, file: &mut DatabaseFile) -> bool {
         self.recall_if_pinned(file);
         if self.lending != Lending::Off {
-            self.return_pages(&mut file.get_generation().cache.lock(), false);
+            self.return_pages(&mut file.get_generation().cache.lock());
         } else if !self.entries.iter().any(|entry| entry.is_pinned) {
             self.keys.clear();
             self.spare_buffers.extend(self.entries.drain(..).map(|entry| entry.buffer));
@@ -262,7 +280,7 @@ impl InPlacePages {
 
     /// Removes every entry, none of which is pinned. A cache may drop such pages at any time.
     #[inline]
-    fn return_pages(&mut self, cache: &mut PageCache, is_published: bool) {
+    fn return_pages(&mut self, cache: &mut PageCache) {
         (self.lending, self.admitted) = (Lending::Off, None);
         for (key, Entry { mut buffer, state, .. }) in
             self.keys.drain(..).zip(self.entries.drain(..))
@@ -270,11 +288,10 @@ impl InPlacePages {
             match state {
                 PageState::Private => self.spare_buffers.push(buffer),
                 PageState::Unread => panic!("{UNREAD_PAGE}"),
-                PageState::Clean => cache.return_page(key - 1, buffer, false),
-                PageState::Written(_) if is_published => cache.return_page(key - 1, buffer, true),
+                PageState::Clean => cache.return_page(key - 1, buffer),
                 PageState::Journaled(offset) | PageState::Written(offset) => {
                     *buffer = *self.journal.get_page(offset);
-                    cache.return_page(key - 1, buffer, false);
+                    cache.return_page(key - 1, buffer);
                 }
             }
         }
@@ -306,7 +323,7 @@ impl InPlacePages {
                 PageState::Clean => *page,
                 PageState::Private | PageState::Unread => panic!("{UNREAD_PAGE}"),
             };
-            file.get_generation().cache.lock().return_page(page_index, copy, false);
+            file.get_generation().cache.lock().return_page(page_index, copy);
             if matches!(state, PageState::Written(_)) {
                 file.stage_page(u64::from(page_index) * PAGE_SIZE as u64, page);
             }
