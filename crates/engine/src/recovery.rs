@@ -3,15 +3,16 @@
 //! Damage that may have lost a change is recorded in the root before any file that shows it is
 //! overwritten or removed.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use pagegate_protocol::{ClusterMap, DatabaseId, PAGE_SIZE};
+use pagegate_protocol::{ClusterMap, DatabaseId, LogState, PAGE_SIZE};
 use pagegate_replication::instrumentation::count_branch;
-use pagegate_replication::replica::{BasePages, Change, Log, Replica};
+use pagegate_replication::replica::{BasePages, Change, Log, LogChange, Replica};
 
 use crate::catalog::{Catalog, parse_catalog_name};
 use crate::disk::SPARE_SUFFIX;
-use crate::engine::{Engine, OpenStore};
+use crate::engine::{Engine, OpenStore, build_staged_entry};
 use crate::outbox::Outbox;
 use crate::pages::{Entry, FileId, PageError, Source, read_tail};
 use crate::root::{self, MigrationPhase, Root, RootFiles, StoredRoot};
@@ -52,6 +53,7 @@ pub fn recover_state(
         replay_store(directory, &mut store, nonce)?;
     replica.set_repair_rate(options.repair_bytes_per_s);
     replica.set_copy_request_bytes((options.transfer_slice_page_count * PAGE_SIZE) as u64);
+    replica.set_staging_bytes(options.dedicated_file_bytes);
     replica.set_page_length(options.max_listed_log_count);
     if replica.get_map().cluster_id != map.cluster_id {
         enter_cluster(directory, &mut store, &mut replica, map)?;
@@ -69,13 +71,22 @@ pub fn recover_state(
     store.damaged_copy_count += replay.count_damaged_root_copies();
     let wal = replay.open_writer(options, nonce)?;
 
+    let add_copy_number = |(id, reason)| {
+        (id, store.inventory.get_entry(id).map_or(0, |entry| entry.copy_number), reason)
+    };
     let damaged_layers = std::mem::take(&mut store.damaged_layers);
+    let damaged_layers: Vec<_> = damaged_layers.into_iter().map(add_copy_number).collect();
     let mut engine = Engine::new(store, &replica, options.clone(), nonce);
     engine.orphan_names = directory.list()?;
     engine.orphan_names.retain(|name| name.starts_with(root::ORPHAN_PREFIX));
     damaged_tails.into_iter().for_each(|id| engine.checkpointer.request_capture(id, true));
-    for (id, reason) in damaged_layers {
-        engine.handle_damage(id, 0, &PageError::from(StorageError::Damaged(reason)), &mut replica);
+    for (id, copy_number, reason) in damaged_layers {
+        engine.handle_damage(
+            id,
+            copy_number,
+            &PageError::from(StorageError::Damaged(reason)),
+            &mut replica,
+        );
     }
     Ok(RecoveredState { replica, outbox, engine, wal, root_files })
 }
@@ -103,14 +114,26 @@ pub(crate) fn replay_store(
     for (id, record) in &committer.shards {
         replica.replay(committer.root.wal.get_start_lsn(), Change::Shard(*id, record.clone()));
     }
-    let mut is_loss_in_shards = false;
+    let (mut is_loss_in_shards, mut staged) = (false, BTreeMap::new());
     let replay = wal::replay_wal(directory, committer.root.wal, |lsn, change| {
         is_loss_in_shards |=
             matches!(change, Change::Shard(..)) && lsn >= committer.root.lost_state_lsn;
         let is_captured = matches!(&change, Change::Log(id, _)
             if inventory.get_entry(*id).is_some_and(|entry| lsn < entry.end_lsn));
-        if !is_captured {
-            replica.replay(lsn, change);
+        if is_captured {
+            return;
+        }
+        let installation = match &change {
+            Change::Log(id, LogChange::InstallStaged { state, layers }) => {
+                Some((*id, LogState::clone(state), layers.clone()))
+            }
+            _ => None,
+        };
+        replica.replay(lsn, change);
+        if let Some((id, state, layers)) = installation {
+            count_branch("recovery: staged copy replayed");
+            let log = replica.get_log(id).expect("the change has created it");
+            staged.insert(id, Arc::new(build_staged_entry(log, state, &layers, lsn)));
         }
     })?;
 
@@ -118,6 +141,10 @@ pub(crate) fn replay_store(
     if replay.has_damage || !damaged_tails.is_empty() {
         (committer.root.has_lost_state, committer.root.lost_state_lsn) = (true, replay.next_lsn);
     }
+    staged.retain(|id, entry| {
+        replica.get_log(*id).is_some_and(|log| log.pages.copy_number == entry.copy_number)
+    });
+    store.add_staged_entries(directory, staged);
     Ok(ReplayedStore { replica, replay, damaged_tails })
 }
 

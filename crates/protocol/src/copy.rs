@@ -209,6 +209,17 @@ impl CopyAssembler {
         self.byte_count
     }
 
+    /// Returns the size of the snapshot's patches that have not been taken.
+    pub fn count_patch_bytes(&self) -> usize {
+        self.transfer.snapshot.iter().flat_map(|it| &it.patch_lists).map(Bytes::len).sum()
+    }
+
+    /// Removes the snapshot's patches so far, for a receiver that stores them itself.
+    pub fn take_patch_lists(&mut self) -> Vec<Bytes> {
+        let snapshot = self.transfer.snapshot.as_mut();
+        snapshot.map(|snapshot| std::mem::take(&mut snapshot.patch_lists)).unwrap_or_default()
+    }
+
     /// Changes `request`, which is the one that began the copy, to ask for what remains.
     pub fn continue_request(&self, request: &mut CopyRequest) {
         request.position = self.get_end().unwrap_or(request.position);
@@ -223,10 +234,5 @@ impl CopyAssembler {
     /// can have several patches, which apply in their order.
     pub fn get_transfer(&self) -> &Transfer {
         &self.transfer
-    }
-
-    /// See [`Self::get_transfer`].
-    pub fn into_transfer(self) -> Transfer {
-        self.transfer
     }
 }

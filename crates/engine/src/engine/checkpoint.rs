@@ -408,6 +408,12 @@ fn assign_large_files(fold: &mut Fold, inventory: &mut Inventory, options: &Stor
 
 fn install_fold(fold: &Fold, result: FoldResult, replica: &mut Replica, inventory: &mut Inventory) {
     let (id, pages) = (fold.database, &fold.log.pages);
+    // A staged copy has replaced the entry since the capture.
+    let is_later =
+        |entry: &Arc<Entry>| entry.copy_number > pages.copy_number && entry.end_lsn > fold.end_lsn;
+    if inventory.get_entry(id).is_some_and(is_later) {
+        return;
+    }
     replica.release_patches(id, pages.copy_number, pages.unwritten.len());
     let entry = if replica.forget_log(id) {
         count_branch("checkpoint: deleted log forgotten");

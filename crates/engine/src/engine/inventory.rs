@@ -117,6 +117,7 @@ impl Inventory {
         for &WrittenFile { id, length } in files {
             let previous = self.used_files.insert(id, UsedFile { length, live_bytes: 0 });
             assert!(previous.is_none(), "{id} was written twice");
+            self.last_file_number = self.last_file_number.max(id.number);
         }
         update_entries(self);
         files.iter().for_each(|file| self.release_if_unused(file.id));
@@ -162,6 +163,11 @@ impl Inventory {
         if id.kind == FileKind::Tail {
             self.tail_bytes = update(self.tail_bytes, extent.length).expect("live bytes are a sum");
         }
+    }
+
+    /// Returns whether an entry or the durable catalog may refer to `file`, before the first commit.
+    pub fn is_needed(&self, file: FileId) -> bool {
+        self.is_used(file) || self.unused_files.iter().any(|unused| unused.id == file)
     }
 
     pub fn is_used(&self, file: FileId) -> bool {

@@ -13,6 +13,7 @@ use super::commit::{Commit, remove_unused_file};
 use super::compaction::SweepKind;
 use super::inventory::FileGuard;
 use super::scrub::ScrubbedEntry;
+use super::staging::StageJob;
 use super::transfer::{Recipient, TransferTask};
 use crate::disk::{DiskPace, PaceSuspension, Sleep};
 use crate::pages::{
@@ -35,6 +36,7 @@ pub(super) enum Task {
     Digest(u64, PageView, Option<Arc<Entry>>),
     /// Opens the layers of a database whose read failed, to learn whether the error has ended.
     Probe(DatabaseId, Arc<Entry>),
+    Stage(Box<StageJob>),
     Fold(Vec<Fold>),
     Merge {
         sweep: SweepKind,
@@ -64,7 +66,7 @@ impl Task {
 pub enum JobClass {
     /// A read that a transaction is waiting for.
     Interactive,
-    /// A large read or a copy for a peer.
+    /// A large read, or a copy for or from a peer.
     Bulk,
     /// A checkpoint, compaction or the scrub.
     Maintenance,
@@ -76,7 +78,7 @@ pub struct Job {
     pub(super) task: Task,
     /// Keeps the files that the task reads.
     pub(super) _guard: Option<FileGuard>,
-    /// The pace of a job of [`JobClass::Maintenance`].
+    /// The pace of a job that writes, or of the scrub.
     pub(super) pace: Option<(DiskPace, PaceSuspension)>,
 }
 
@@ -109,6 +111,7 @@ pub(super) enum Outcome {
         result: Result<(), PageError>,
     },
     Copy(Vec<ReadResult>),
+    Stage(Box<StageJob>),
     /// A transfer that has more slices.
     Slice(Box<TransferTask>),
     Digest {
@@ -129,10 +132,13 @@ pub(super) enum Outcome {
 pub struct Completion(pub(super) Outcome);
 
 impl Completion {
-    /// Returns the size of the files that the job has created for a checkpoint.
+    /// Returns the size of what the job has written for a checkpoint or a copy.
     pub fn count_folded_bytes(&self) -> u64 {
-        let Outcome::Fold(_, Ok((_, files))) = &self.0 else { return 0 };
-        files.iter().map(|file| file.length).sum()
+        match &self.0 {
+            Outcome::Fold(_, Ok((_, files))) => files.iter().map(|file| file.length).sum(),
+            Outcome::Stage(job) => job.written_bytes,
+            _ => 0,
+        }
     }
 }
 
@@ -154,7 +160,11 @@ impl JobContext {
         Self { sleep: Some(Arc::new(sleep)), ..self }
     }
 
-    fn open_view<'a>(&'a self, view: &'a PageView, entry: Option<&'a Entry>) -> StoredView<'a> {
+    pub(super) fn open_view<'a>(
+        &'a self,
+        view: &'a PageView,
+        entry: Option<&'a Entry>,
+    ) -> StoredView<'a> {
         let layers = entry.map_or(&[][..], |entry| &entry.layers);
         StoredView { view, layers, source: Source::new(&self.directory), cache: &self.cache }
     }
@@ -179,7 +189,9 @@ impl Job {
     pub fn get_class(&self) -> JobClass {
         let task = match &self.task {
             Task::Read(task, _) => task,
-            Task::Digest(..) | Task::Transfer(_) | Task::Copy(..) => return JobClass::Bulk,
+            Task::Digest(..) | Task::Transfer(_) | Task::Copy(..) | Task::Stage(_) => {
+                return JobClass::Bulk;
+            }
             _ => return JobClass::Maintenance,
         };
         let selection = match &task.kind {
@@ -296,6 +308,10 @@ impl Job {
                     pages::verify_layers(&mut Source::new(directory), database, &entry, 0..0);
                 let copy_number = entry.copy_number;
                 Outcome::Read { database, copy_number, result: pass_on_fatal(result)? }
+            }
+            Task::Stage(mut job) => {
+                job.run(directory, context)?;
+                Outcome::Stage(job)
             }
             Task::Fold(folds) => {
                 let written = split_fatal(pages::run_folds(directory, &folds))?;

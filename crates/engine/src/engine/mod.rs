@@ -18,6 +18,7 @@ mod open;
 mod pins;
 mod scrub;
 mod space_limits;
+mod staging;
 mod transfer;
 
 use std::collections::VecDeque;
@@ -41,6 +42,8 @@ pub(crate) use self::open::OpenStore;
 pub use self::pins::{ChangeSlice, PinnedLog, Pins, SliceCursor};
 use self::scrub::Scrubber;
 use self::space_limits::SpaceLimits;
+use self::staging::IdleStages;
+pub(crate) use self::staging::build_staged_entry;
 use crate::disk::{DiskPace, PaceSuspension};
 use crate::outbox::Outbox;
 use crate::pages::{Entry, Merge, MergeResult, PageError, WrittenFile};
@@ -74,6 +77,7 @@ pub struct Engine {
     pub checkpointer: Checkpointer,
     compactor: Compactor,
     scrubber: Scrubber,
+    stages: IdleStages,
     is_removing: bool,
     /// Shared by all paced jobs but the scrub, for which no checkpoint waits.
     pace_suspension: PaceSuspension,
@@ -112,6 +116,7 @@ impl Engine {
             committer,
             compactor,
             scrubber: Scrubber::new(replica),
+            stages: IdleStages::new(),
             is_removing: false,
             pace_suspension: PaceSuspension::default(),
             orphan_names: Vec::new(),
@@ -213,7 +218,7 @@ impl Engine {
             || self.needs_space_soon(outbox)
             || self.compute_allowed_share(outbox) < 1.0;
         self.pace_suspension.store(is_awaited, Ordering::Relaxed);
-        if let Some(job) = self.reads.pop_front() {
+        if let Some(job) = self.reads.pop_front().or_else(|| self.take_stage_job(replica)) {
             return Some(job);
         }
         // The scrub comes first, so that a caller can check the stored entries without changing any.
@@ -398,6 +403,7 @@ impl Engine {
                     self.handle_read(database, copy_number, result, replica, now);
                 }
             }
+            Outcome::Stage(job) => self.complete_stage_job(*job, replica, outbox, now),
             Outcome::Slice(task) => {
                 self.reads.push_back(Job { task: Task::Transfer(task), _guard: None, pace: None });
             }

@@ -1,13 +1,14 @@
 //! The page store between the reading of its catalog and the start of the node.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
 use pagegate_protocol::DatabaseId;
 
 use super::commit::{Committer, remove_unused_file};
 use super::inventory::Inventory;
 use crate::catalog::{Catalog, parse_catalog_name};
-use crate::pages::{FileId, FileKind, WrittenFile};
+use crate::pages::{Entry, FileId, FileKind, WrittenFile};
 use crate::root::{Root, RootFiles};
 use crate::{Directory, StorageError};
 
@@ -20,6 +21,32 @@ pub(crate) struct OpenStore {
     pub damaged_copy_count: u64,
 }
 
+/// Returns the files that `entries` refer to, and the databases with a layer that its file lacks.
+fn measure_files(
+    directory: &Directory,
+    entries: &BTreeMap<DatabaseId, Arc<Entry>>,
+) -> (Vec<WrittenFile>, BTreeMap<DatabaseId, String>) {
+    let (mut lengths, mut damaged_layers) = (BTreeMap::new(), BTreeMap::new());
+    for (id, entry) in entries {
+        for extent in entry.iter_extents() {
+            let name = extent.file;
+            let read_length = || directory.open(&name.to_string())?.get_length();
+            let reason = match lengths.entry(name).or_insert_with(read_length) {
+                Ok(length) if *length >= extent.get_range().end => continue,
+                Ok(length) => format!("{name} ends after {length} bytes"),
+                Err(StorageError::Damaged(reason)) => reason.clone(),
+                // A read reports the error, if it lasts.
+                Err(_) => continue,
+            };
+            if name.kind == FileKind::Segment {
+                damaged_layers.insert(*id, reason);
+            }
+        }
+    }
+    let to_file = |(id, length): (_, Result<_, _>)| WrittenFile { id, length: length.unwrap_or(0) };
+    (lengths.into_iter().map(to_file).collect(), damaged_layers)
+}
+
 impl OpenStore {
     /// Finds the length of each file that `catalog` refers to.
     pub fn new(
@@ -28,26 +55,7 @@ impl OpenStore {
         root_files: RootFiles,
         catalog: Catalog,
     ) -> Result<Self, StorageError> {
-        let (mut lengths, mut damaged_layers) = (BTreeMap::new(), BTreeMap::new());
-        for (id, entry) in &catalog.entries {
-            for extent in entry.iter_extents() {
-                let name = extent.file;
-                let read_length = || directory.open(&name.to_string())?.get_length();
-                let reason = match lengths.entry(name).or_insert_with(read_length) {
-                    Ok(length) if *length >= extent.get_range().end => continue,
-                    Ok(length) => format!("{name} ends after {length} bytes"),
-                    Err(StorageError::Damaged(reason)) => reason.clone(),
-                    // A read reports the error, if it lasts.
-                    Err(_) => continue,
-                };
-                if name.kind == FileKind::Segment {
-                    damaged_layers.insert(*id, reason);
-                }
-            }
-        }
-        let to_file =
-            |(id, length): (_, Result<_, _>)| WrittenFile { id, length: length.unwrap_or(0) };
-        let files: Vec<_> = lengths.into_iter().map(to_file).collect();
+        let (files, damaged_layers) = measure_files(directory, &catalog.entries);
         // A number is never used twice, even if only an ended process knew its file.
         let listed = directory.list()?.into_iter().filter_map(|name| {
             FileId::parse(&name).map(|file| file.number).or_else(|| parse_catalog_name(&name))
@@ -61,6 +69,21 @@ impl OpenStore {
         Ok(Self { inventory, committer, damaged_layers, damaged_copy_count })
     }
 
+    /// Adds the `entries` of the staged copies that the WAL has installed.
+    pub fn add_staged_entries(
+        &mut self,
+        directory: &Directory,
+        entries: BTreeMap<DatabaseId, Arc<Entry>>,
+    ) {
+        let (mut files, mut damaged_layers) = measure_files(directory, &entries);
+        files.retain(|file| !self.inventory.is_used(file.id));
+        self.damaged_layers.retain(|id, _| !entries.contains_key(id));
+        self.damaged_layers.append(&mut damaged_layers);
+        self.inventory.add_files(&files, |inventory| {
+            entries.into_iter().for_each(|(id, entry)| inventory.replace_entry(id, Some(entry)));
+        });
+    }
+
     /// Makes the entries and the root durable.
     pub fn commit(&mut self, directory: &Directory) -> Result<(), StorageError> {
         self.committer.commit_at_start(directory, &mut self.inventory)
@@ -71,7 +94,7 @@ impl OpenStore {
     pub fn remove_unused_files(&self, directory: &Directory) -> Result<(), StorageError> {
         let catalog_number = self.committer.root.catalog.get_number();
         let is_unused = |name: &String| {
-            FileId::parse(name).is_some_and(|file| !self.inventory.is_used(file))
+            FileId::parse(name).is_some_and(|file| !self.inventory.is_needed(file))
                 || parse_catalog_name(name).is_some_and(|number| number != catalog_number)
         };
         let mut unused = directory.list()?.into_iter().filter(is_unused);

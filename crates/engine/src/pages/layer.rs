@@ -108,6 +108,19 @@ impl LayerIndex {
     }
 }
 
+/// A [`LayerWriter`] between two jobs.
+pub(super) struct OpenLayer {
+    offset: u64,
+    index: LayerIndex,
+    block: Vec<u8>,
+}
+
+impl OpenLayer {
+    pub fn get_last_page(&self) -> Option<u32> {
+        self.index.pages.last().map(|page| page.page_index)
+    }
+}
+
 /// Appends one layer to a file.
 pub(crate) struct LayerWriter<'a> {
     file: &'a mut OutputFile,
@@ -123,6 +136,16 @@ impl<'a> LayerWriter<'a> {
     pub fn new(file: &'a mut OutputFile, database: DatabaseId) -> Self {
         let (offset, block) = (file.get_length(), Vec::with_capacity(2 * BLOCK_BYTES));
         Self { file, database, offset, index: LayerIndex::default(), block, mismatched_page: None }
+    }
+
+    pub(super) fn suspend(self) -> OpenLayer {
+        OpenLayer { offset: self.offset, index: self.index, block: self.block }
+    }
+
+    /// Continues a layer, after which nothing has been appended to `file`.
+    pub(super) fn resume(file: &'a mut OutputFile, database: DatabaseId, open: OpenLayer) -> Self {
+        let OpenLayer { offset, index, block } = open;
+        Self { file, database, offset, index, block, mismatched_page: None }
     }
 
     /// Adds the `patches` of one page, oldest first. Pages are added in ascending order.

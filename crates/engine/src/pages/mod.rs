@@ -24,6 +24,7 @@ mod output;
 mod read;
 mod source;
 mod stack;
+mod stage;
 mod tail;
 #[cfg(test)]
 mod tests;
@@ -38,4 +39,5 @@ pub(crate) use self::output::{Output, WrittenFile};
 pub(crate) use self::read::{ALL_PAGES, IndexCache, StoredView, verify_layers, verify_views};
 pub(crate) use self::source::Source;
 pub(crate) use self::stack::PageError;
+pub(crate) use self::stage::StagedLayers;
 pub(crate) use self::tail::read_tail;

@@ -25,6 +25,10 @@ pub(crate) struct OutputFile {
 }
 
 impl OutputFile {
+    pub(super) fn new(directory: &Directory, id: FileId) -> Self {
+        Self { id, directory: directory.clone(), file: None, written_length: 0, buffer: Vec::new() }
+    }
+
     pub fn get_length(&self) -> u64 {
         self.written_length + self.buffer.len() as u64
     }
@@ -35,7 +39,7 @@ impl OutputFile {
         self.write_prefix(self.buffer.len() / STEP_BYTES * STEP_BYTES)
     }
 
-    fn write_and_sync(&mut self) -> Result<(), StorageError> {
+    pub(super) fn write_and_sync(&mut self) -> Result<(), StorageError> {
         self.write_prefix(self.buffer.len())?;
         self.file.iter().filter(|_| !has_bug(Bug::SkipImageFsync)).try_for_each(DataFile::sync)
     }
@@ -84,12 +88,6 @@ impl Output {
     }
 
     pub fn get_file(&mut self, id: FileId) -> &mut OutputFile {
-        self.files.entry(id).or_insert_with(|| OutputFile {
-            id,
-            directory: self.directory.clone(),
-            file: None,
-            written_length: 0,
-            buffer: Vec::new(),
-        })
+        self.files.entry(id).or_insert_with(|| OutputFile::new(&self.directory, id))
     }
 }

@@ -123,6 +123,10 @@ impl<'a> Stack<'a> {
         versions
     }
 
+    pub fn get_first_recent_page(&self) -> Option<u32> {
+        self.recent.first().map(|(_, patch)| patch.page_index)
+    }
+
     fn find_recent(&self, page_index: u32) -> &[(u64, Patch<'a>)] {
         let start = self.recent.partition_point(|(_, patch)| patch.page_index < page_index);
         let later = &self.recent[start..];

@@ -6,7 +6,9 @@ use std::sync::Arc;
 use bytes::Bytes;
 use pagegate_protocol::codec::{self, DecodeError};
 use pagegate_protocol::compact::BatchFields;
-use pagegate_protocol::{ClusterMap, DatabaseId, Generation, Position, Record, ShardId, Snapshot};
+use pagegate_protocol::{
+    ClusterMap, DatabaseId, Generation, LogState, Position, Record, ShardId, Snapshot,
+};
 use pagegate_replication::replica::{Change, LogChange, ShardRecord};
 use serde::{Deserialize, Serialize};
 
@@ -22,6 +24,8 @@ enum Entry<'a> {
     Remove(DatabaseId),
     Shard(ShardId, Cow<'a, ShardRecord>),
     Map(Cow<'a, ClusterMap>),
+    /// With the encoded list of the database's layers.
+    InstallStaged(DatabaseId, Cow<'a, LogState>, Bytes),
 }
 
 /// Appends to `frame` the entry of `record`, which is a `RecordKind::Batch` of `database`.
@@ -49,6 +53,9 @@ pub(crate) fn encode_change(change: &Change, frame: &mut Vec<u8>) {
         }
         Change::Log(id, LogChange::InstallSnapshot { base, snapshot }) => {
             Entry::InstallSnapshot(*id, *base, Cow::Borrowed(snapshot))
+        }
+        Change::Log(id, LogChange::InstallStaged { state, layers }) => {
+            Entry::InstallStaged(*id, Cow::Borrowed(state), layers.clone())
         }
         Change::Log(id, LogChange::Remove) => Entry::Remove(*id),
         Change::Shard(id, record) => Entry::Shard(*id, Cow::Borrowed(record)),
@@ -81,6 +88,10 @@ impl Entry<'_> {
                 let snapshot = Box::new(snapshot.into_owned());
                 Change::Log(id, LogChange::InstallSnapshot { base, snapshot })
             }
+            Self::InstallStaged(id, state, layers) => Change::Log(
+                id,
+                LogChange::InstallStaged { state: state.into_owned().into(), layers },
+            ),
             Self::Remove(id) => Change::Log(id, LogChange::Remove),
             Self::Shard(id, record) => Change::Shard(id, record.into_owned()),
             Self::Map(map) => Change::Map(Arc::new(map.into_owned())),

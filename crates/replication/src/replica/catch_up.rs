@@ -27,6 +27,7 @@ use pagegate_protocol::{
 use super::copy_queue::{CopyQueue, Group};
 use super::copy_replies::CopyReply;
 use super::copy_sources::CopySources;
+use super::copy_staging::Stage;
 use super::database::{Database, Placement};
 use super::{Databases, LogChange, ReplicaOutput};
 use crate::instrumentation::count_branch;
@@ -48,6 +49,8 @@ pub(super) enum Schedule {
     Queued(Group),
     /// With the token of the request.
     Requested(u64),
+    /// All pages have arrived, and are being written.
+    Staging,
 }
 
 impl Default for Schedule {
@@ -78,6 +81,7 @@ pub(super) struct CatchUp {
     pub first_token: Option<u64>,
     /// The pieces that are not installed yet.
     pub assembler: Option<Box<CopyAssembler>>,
+    pub stage: Option<Stage>,
     /// What the open request has achieved, once it has answered for this log.
     pub has_progressed: Option<bool>,
     /// Whether a host has asked for records that the log lacks.
@@ -111,6 +115,8 @@ pub(super) struct Copies {
     /// The time up to which the paced requests have used the repair rate.
     pub next_paced_time: Duration,
     pub repair_bytes_per_s: Option<NonZeroU64>,
+    /// The patches at which a copy goes to the disk.
+    pub staging_bytes: Option<u64>,
     /// What recent copies took, while any log lags.
     mean_bytes: Option<u64>,
     buffered_bytes: usize,
@@ -285,7 +291,7 @@ impl Copies {
         if let Schedule::Waiting(time) = catch_up.schedule {
             self.timers.remove(&(time, database.id));
         }
-        self.take_assembler(database.id, &mut catch_up);
+        self.discard_pieces(database.id, &mut catch_up);
         self.clear_buffer(&mut catch_up);
         self.lagging.remove(&database.id);
         if self.lagging.is_empty() {
@@ -302,7 +308,7 @@ impl Copies {
         match schedule {
             Schedule::Waiting(time) => _ = self.timers.insert((time, id)),
             Schedule::Requested(token) => _ = catch_up.first_token.get_or_insert(token),
-            Schedule::Queued(_) => {}
+            Schedule::Queued(_) | Schedule::Staging => {}
         }
     }
 
@@ -310,23 +316,17 @@ impl Copies {
         self.timers.first().filter(|(time, _)| *time <= now).map(|(_, id)| *id)
     }
 
-    pub fn take_assembler(
-        &mut self,
-        id: DatabaseId,
-        catch_up: &mut CatchUp,
-    ) -> Option<Box<CopyAssembler>> {
+    /// Ends the copy in progress. The storage engine then frees its stage.
+    pub fn discard_pieces(&mut self, id: DatabaseId, catch_up: &mut CatchUp) {
         self.begun.remove(&id);
-        catch_up.assembler.take()
+        (catch_up.assembler, catch_up.stage) = (None, None);
     }
 
-    pub fn put_assembler(
-        &mut self,
-        id: DatabaseId,
-        catch_up: &mut CatchUp,
-        assembler: Box<CopyAssembler>,
-    ) {
-        self.begun.insert(id);
-        catch_up.assembler = Some(assembler);
+    /// Returns what `byte_count` bytes of a full copy count towards the limit of
+    /// [`ReplicaOutput::get_copy_limit_bytes`]. A staged copy is not written to the WAL too.
+    pub fn compute_disk_charge(&self, file_size: u64, byte_count: u64) -> u64 {
+        let is_staged = self.staging_bytes.is_some_and(|bytes| file_size >= 2 * bytes);
+        if is_staged { byte_count / 2 } else { byte_count }
     }
 
     pub fn get_mean_bytes(&self) -> u64 {

@@ -165,7 +165,7 @@ impl Log {
             && self.get_head().position.index == self.get_durable_index()
     }
 
-    fn can_serve_pages(&self) -> bool {
+    pub(super) fn can_serve_pages(&self) -> bool {
         !self.pages.is_damaged() && !self.pages.is_unconfirmed
     }
 

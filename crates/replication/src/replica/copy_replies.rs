@@ -26,7 +26,7 @@ pub(super) struct CopyReply {
 
 /// Why a request ends.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-enum RequestEnd {
+pub(super) enum RequestEnd {
     Answered,
     /// Its source works, and should have answered.
     TimedOut,
@@ -75,6 +75,18 @@ impl Replica {
         }
     }
 
+    /// Returns the disk space that the copy of `piece` needs at once, as a charge towards its limit. The
+    /// first slice of a full copy needs that of all pages, beside those of the others that have begun.
+    fn compute_needed_bytes(&self, piece: &CopyPiece) -> u64 {
+        let slice = piece.slice.as_ref().filter(|slice| slice.next_page.is_some());
+        let Some(slice) = slice.filter(|slice| (slice.since_index, slice.first_page) == (0, 0))
+        else {
+            return 0;
+        };
+        let file_size = slice.state.file_size;
+        self.copies.compute_disk_charge(file_size, file_size + self.count_reserved_bytes())
+    }
+
     /// Adds `piece` to the copy of its log, and installs that copy if it has become possible.
     fn add_piece(
         &mut self,
@@ -86,6 +98,7 @@ impl Replica {
         let shard = self.shards.get(&self.map.get_shard(id));
         let Some(shard) = shard.filter(|shard| !shard.is_probing()) else { return };
         let limit_bytes = output.get_copy_limit_bytes(shard.is_learner());
+        let needed_bytes = self.compute_needed_bytes(&piece);
         let Some(database) = self.databases.get_mut(&id) else { return };
         // The reply to an earlier process or catch-up may be of another history.
         let is_own = |first: u64| (first..=self.last_token).contains(&token);
@@ -94,14 +107,13 @@ impl Replica {
             return;
         };
         let is_current = catch_up.schedule == Schedule::Requested(token);
-        let mut assembler = self.copies.take_assembler(id, catch_up).unwrap_or_default();
-        let index = assembler.get_state().map(|state| state.head.position.index);
-        if let (Some(slice), Some(index)) = (&mut piece.slice, index) {
+        let state = catch_up.assembler.as_ref().and_then(|assembler| assembler.get_state());
+        if let (Some(slice), Some(state)) = (&mut piece.slice, state) {
             if (slice.since_index, slice.first_page, slice.next_page) == (0, 0, None)
-                && slice.state.head.position.index > index
+                && slice.state.head.position.index > state.head.position.index
             {
                 // A whole copy, as that of a delete, needs none of the earlier slices.
-                assembler = Box::default();
+                self.copies.discard_pieces(id, catch_up);
             } else if slice.first_page == 0 && slice.since_index > 0 {
                 count_branch("copy: changed pages fetched again");
                 slice.patch_lists.retain(|_| !has_bug(Bug::SkipLaterCopyPass));
@@ -109,40 +121,58 @@ impl Replica {
         }
         // The only peer that had the copy's state may be gone.
         let is_abandoned = piece.is_refusal() && is_current && catch_up.failure_count > 0;
+        let mut assembler = catch_up.assembler.take().unwrap_or_default();
         let is_accepted = assembler.add_piece(piece);
-        let byte_count = assembler.count_bytes() as u64;
-        let installation = if is_accepted && byte_count > limit_bytes {
-            catch_up.awaited_disk_bytes = Some(byte_count);
-            Installation::Discarded
-        } else if is_accepted && assembler.has_all_pages() {
-            database.install_transfer(assembler.get_transfer(), output)
-        } else if byte_count == 0 || is_abandoned {
-            Installation::Discarded
-        } else {
-            Installation::Incomplete
+        let needed_bytes = needed_bytes.max(assembler.get_transfer().count_bytes() as u64);
+        let is_complete = is_accepted && assembler.has_all_pages();
+        let installation = match &mut catch_up.stage {
+            _ if is_accepted && needed_bytes > limit_bytes => {
+                catch_up.awaited_disk_bytes = Some(needed_bytes);
+                Installation::Discarded
+            }
+            Some(stage) if is_complete => {
+                stage.new_piece = Some(is_last);
+                Installation::Incomplete
+            }
+            _ if is_complete => {
+                match database.install_transfer(assembler.get_transfer(), None, output) {
+                    Installation::Incomplete if is_last => Installation::Discarded,
+                    installation => installation,
+                }
+            }
+            _ if assembler.count_bytes() == 0 || is_abandoned => Installation::Discarded,
+            _ => Installation::Incomplete,
         };
         let catch_up = database.catch_up.as_mut().expect("found above");
-        let is_kept = installation == Installation::Incomplete
-            && !(is_accepted && is_last && assembler.has_all_pages());
-        if is_kept {
-            self.copies.put_assembler(id, catch_up, assembler);
+        if installation == Installation::Incomplete {
+            self.copies.begun.insert(id);
+            catch_up.assembler = Some(assembler);
+        } else {
+            self.copies.discard_pieces(id, catch_up);
         }
-        let is_installed = installation == Installation::Installed;
-        if is_installed || is_accepted && is_kept {
+        if is_accepted && installation != Installation::Discarded {
             (catch_up.source, catch_up.has_progressed) = (Some(node), Some(true));
         } else if is_current && (is_accepted || catch_up.has_progressed.is_none()) {
             catch_up.has_progressed = Some(false);
         }
-        if is_installed {
+        if matches!(installation, Installation::Snapshot | Installation::Records) {
             if !is_current {
                 count_branch("catch-up: overdue copy installed");
             }
-            (catch_up.failure_count, catch_up.awaited_disk_bytes) = (0, None);
-            self.copies.resume(database, output);
-            output.report_repair(shard.id);
-            self.changed_logs.add(database);
-            database.acknowledge(shard.get_vote(), output);
+            self.finish_installation(id, output);
         }
+    }
+
+    /// Appends the buffered records to the copy that the log `id` has installed, and acknowledges them.
+    pub(super) fn finish_installation(&mut self, id: DatabaseId, output: &mut impl ReplicaOutput) {
+        let shard = &self.shards[&self.map.get_shard(id)];
+        let database = self.databases.get_mut(&id).expect("it has installed a copy");
+        let catch_up = database.catch_up.as_mut().expect("it has installed a copy");
+        (catch_up.failure_count, catch_up.awaited_disk_bytes) = (0, None);
+        self.copies.resume(database, output);
+        output.report_repair(shard.id);
+        self.changed_logs.add(database);
+        database.acknowledge(shard.get_vote(), output);
     }
 
     /// Returns the credit of the request `token`, and schedules those of its logs that still lag.
@@ -177,7 +207,12 @@ impl Replica {
     }
 
     /// Schedules another copy of `id`, from another peer than `node`.
-    fn record_failure(&mut self, id: DatabaseId, (node, end): (NodeId, RequestEnd), now: Duration) {
+    pub(super) fn record_failure(
+        &mut self,
+        id: DatabaseId,
+        (node, end): (NodeId, RequestEnd),
+        now: Duration,
+    ) {
         count_branch("catch-up: copy brought nothing");
         let shard = &self.shards[&self.map.get_shard(id)];
         let catch_up = self.databases.find_catch_up(id).expect("the log is lagging");

@@ -76,7 +76,9 @@ impl Replica {
     pub(super) fn queue_copy(&mut self, id: DatabaseId, is_first: bool) {
         let group = self.classify_copy(id);
         let catch_up = self.databases.find_catch_up(id).expect("the log is lagging");
-        if catch_up.schedule != Schedule::Queued(group) {
+        if catch_up.awaits_disk() {
+            self.copies.set_schedule(id, catch_up, Schedule::Staging);
+        } else if catch_up.schedule != Schedule::Queued(group) {
             self.copies.set_schedule(id, catch_up, Schedule::Queued(group));
             match is_first {
                 true => self.copies.queue.push_front(group, id),
@@ -99,6 +101,7 @@ impl Replica {
         let is_due = match (catch_up.schedule, catch_up.failure_count) {
             (Schedule::Waiting(_), failure_count) => failure_count == 0,
             (Schedule::Queued(_), _) => true,
+            (Schedule::Staging, _) => false,
             (Schedule::Requested(token), _) => {
                 self.copies.sources.find_request(token).is_some_and(|it| it.lane == Lane::Paced)
                     && !self.classify_copy(id).is_repair
@@ -124,7 +127,13 @@ impl Replica {
         let limit_bytes = output.get_copy_limit_bytes(self.is_learner(self.map.get_shard(id)));
         let database = self.databases.get_mut(&id).expect("the log is lagging");
         let catch_up = database.catch_up.as_mut().expect("the log is lagging");
-        let growth_bytes = catch_up.file_size.saturating_sub(database.log.get_file_size(u64::MAX));
+        let own_bytes = database.log.get_file_size(u64::MAX);
+        let growth_bytes = match (&catch_up.assembler, own_bytes) {
+            // Each piece is checked as it arrives.
+            (Some(_), _) => 0,
+            (None, 0) => self.copies.compute_disk_charge(catch_up.file_size, catch_up.file_size),
+            (None, _) => catch_up.file_size.saturating_sub(own_bytes),
+        };
         let is_deferred =
             output.is_disk_low() && !catch_up.is_essential() || growth_bytes > limit_bytes;
         if is_deferred {
@@ -163,7 +172,10 @@ impl Replica {
         now: Duration,
         output: &mut impl ReplicaOutput,
     ) {
-        if output.is_overloaded() || !self.copies.deferred_replies.is_empty() {
+        if output.is_overloaded()
+            || !self.copies.deferred_replies.is_empty()
+            || self.is_staging_behind()
+        {
             return;
         }
         let mut batches = Batches::new();

@@ -2,6 +2,7 @@
 
 use std::borrow::Cow;
 
+use bytes::Bytes;
 use pagegate_protocol::{
     DatabaseId, Generation, Incarnations, LogSummary, Position, Record, RecordKind, Reply,
     Snapshot, Transfer, count_pages, patch,
@@ -24,7 +25,9 @@ pub(super) enum Placement {
 /// The result of offering a copy to a log.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum Installation {
-    Installed,
+    /// The log has adopted the snapshot, and any records after it.
+    Snapshot,
+    Records,
     /// It may apply with further pieces.
     Incomplete,
     Discarded,
@@ -244,10 +247,12 @@ impl Database {
     }
 
     /// Adopts `transfer`, a prefix of a peer's log, if its rank is higher, or if it is a full copy that
-    /// replaces damaged pages without lowering the rank.
+    /// replaces damaged pages without lowering the rank. With `staged_layers`, the snapshot's pages are
+    /// in those, and are verified if it is a full one.
     pub fn install_transfer(
         &mut self,
         transfer: &Transfer,
+        staged_layers: Option<Bytes>,
         output: &mut impl ReplicaOutput,
     ) -> Installation {
         let Transfer { snapshot, records, durable_index } = transfer;
@@ -285,7 +290,7 @@ impl Database {
                 };
                 records.to_mut().extend(self.log.iter_records_after(end.index));
             }
-            if snapshot.as_ref().is_some_and(|snapshot| !has_every_page(snapshot)) {
+            if staged_layers.is_none() && snapshot.as_ref().is_some_and(|it| !has_every_page(it)) {
                 return Installation::Discarded;
             }
             count_branch("catch-up: damaged pages replaced");
@@ -309,14 +314,21 @@ impl Database {
                 return Installation::Discarded;
             }
         }
-        if let Some(snapshot) = snapshot {
-            count_branch(match snapshot.since_index {
-                0 => "catch-up: full snapshot installed",
-                _ => "catch-up: partial snapshot installed",
-            });
-            let base = self.log.find_head(committed_index).expect("the log has it").position;
-            let snapshot = Box::new(snapshot.into_owned());
-            self.write(LogChange::InstallSnapshot { base, snapshot }, output);
+        let installation =
+            if snapshot.is_some() { Installation::Snapshot } else { Installation::Records };
+        match (snapshot.map(Cow::into_owned), staged_layers) {
+            (Some(Snapshot { state, .. }), Some(layers)) => {
+                self.write(LogChange::InstallStaged { state: state.into(), layers }, output);
+            }
+            (Some(snapshot), None) => {
+                count_branch(match snapshot.since_index {
+                    0 => "catch-up: full snapshot installed",
+                    _ => "catch-up: partial snapshot installed",
+                });
+                let base = self.log.find_head(committed_index).expect("the log has it").position;
+                self.write(LogChange::InstallSnapshot { base, snapshot: snapshot.into() }, output);
+            }
+            (None, _) => {}
         }
         for record in records.into_owned() {
             count_branch("catch-up: record installed");
@@ -327,7 +339,7 @@ impl Database {
             "a copy lowered the rank or the durable index of {}",
             self.id
         );
-        Installation::Installed
+        installation
     }
 }
 

@@ -4,8 +4,8 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use pagegate_protocol::{
-    ClusterMap, DatabaseId, Generation, NodeId, PageSelection, Position, Record, Reply, Request,
-    ShardId, Snapshot, Transfer,
+    ClusterMap, DatabaseId, Generation, LogState, NodeId, PageSelection, Position, Record, Reply,
+    Request, ShardId, Snapshot, Transfer,
 };
 use serde::{Deserialize, Serialize};
 
@@ -32,6 +32,11 @@ pub enum LogChange {
     },
     /// Empties the log, promise included, after the node has left its shard.
     Remove,
+    /// Replaces everything with `state`, whose pages are in the fsynced `layers` of the storage engine.
+    InstallStaged {
+        state: Box<LogState>,
+        layers: Bytes,
+    },
 }
 
 /// A WAL entry.

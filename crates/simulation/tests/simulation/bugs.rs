@@ -9,7 +9,7 @@ use rayon::prelude::*;
 use crate::membership_safety::*;
 use crate::{
     exports, fault_matrix, flow_control, histories, idle_tails, losses, membership, page_store,
-    prefetches, regressions, restarts,
+    prefetches, regressions, restarts, staged_copies,
 };
 
 /// Only the seeds that take points fail with this.
@@ -68,6 +68,8 @@ fn get_detection(bug: Bug) -> (&'static str, Option<fn()>) {
         Bug::WithholdFromQuorum => {
             ("no progress", Some(flow_control::a_withheld_node_gets_the_records_that_need_its_vote))
         }
+        Bug::InstallUnsyncedCopy => ("unexplained damage", Some(staged_copies::a_staged_copy_survives_a_power_loss_once_it_is_installed)),
+        Bug::StageWithoutOwnChanges => ("unexplained damage", Some(staged_copies::staged_changes_keep_the_records_that_the_node_has_not_folded)),
         Bug::AssumeCleanClose => ("wrong outcome", None),
         Bug::MergeFirstPageOnly => {
             (LOST_WRITE, Some(restarts::an_empty_disk_recovers_every_page_of_a_summary))

@@ -28,4 +28,5 @@ mod regressions;
 mod repairs;
 mod restarts;
 mod seeds;
+mod staged_copies;
 mod support;
