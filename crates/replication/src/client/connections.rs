@@ -51,6 +51,8 @@ pub(super) struct Connection {
     waiting: [VecDeque<SessionId>; 2],
     queue: VecDeque<QueueEntry>,
     queued_bytes: usize,
+    /// Whether `queue` may hold a record.
+    has_queued_records: bool,
     queue_limit_bytes: usize,
     popped_count: u64,
     /// The bytes that sessions have sent ahead of `queue`, in the class of its first entry. Each side
@@ -74,6 +76,7 @@ impl Connection {
             waiting: Default::default(),
             queue: VecDeque::new(),
             queued_bytes: 0,
+            has_queued_records: false,
             queue_limit_bytes: options.queue_limit_bytes,
             popped_count: 0,
             queue_deficit_bytes: 0,
@@ -167,9 +170,28 @@ impl Connection {
         };
         has_space.then(|| {
             self.queued_bytes += bytes;
+            self.has_queued_records |= matches!(request, Request::Append { .. });
             self.queue.push_back(QueueEntry::Request(class, request));
             self.get_end_position()
         })
+    }
+
+    /// Removes the records from the queue. They have their quorum, and the node copies them from its peers
+    /// once a later record or a comparison shows the gap.
+    pub fn drop_queued_records(&mut self) {
+        if std::mem::take(&mut self.has_queued_records) {
+            count_branch("flusher: queued records dropped for a quorum");
+            let (length, mut dropped_bytes) = (self.queue.len(), 0);
+            self.queue.retain(|entry| {
+                let QueueEntry::Request(_, Request::Append { record, .. }) = entry else {
+                    return true;
+                };
+                dropped_bytes += size_of::<QueueEntry>() + record.patches.len();
+                false
+            });
+            self.popped_count += (length - self.queue.len()) as u64;
+            (self.queued_bytes, self.queue_deficit_bytes) = (self.queued_bytes - dropped_bytes, 0);
+        }
     }
 
     /// Returns the position after the queue's last entry.
@@ -277,6 +299,7 @@ impl Connection {
         }
         if self.queue.is_empty() {
             self.queue.shrink_to_fit();
+            self.has_queued_records = false;
         }
     }
 }

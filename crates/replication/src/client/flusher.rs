@@ -17,6 +17,7 @@ use pagegate_protocol::{
     Ack, Generation, NodeId, Position, Record, RecordKind, Request, SLOT_COUNT, SessionId, WakeTime,
 };
 
+use super::connections::Connection;
 use super::credit::TrafficClass;
 use super::pending::{PendingRecord, PendingRecords};
 use super::route::Route;
@@ -38,6 +39,9 @@ const MAX_COPIED_CHUNK_COUNT: usize = 4;
 const BURST_BYTES: usize = 128 << 10;
 /// What a database sends in one turn, while others wait for the same credit.
 const TURN_BYTES: usize = 32 << 10;
+/// How long a commit waits for the queue of a node that a quorum needs. Older records then arrive sooner
+/// from a peer, which merges them.
+const MAX_QUEUE_WAIT: Duration = Duration::from_millis(500);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 enum Phase {
@@ -459,6 +463,27 @@ impl Flusher {
         self.is_stalled(timeout.saturating_add(self.credit_wait), now)
     }
 
+    /// Drops the records that are queued for a responsive replica, if another has failed and a third can
+    /// supply them.
+    fn clear_needed_queues(&self, Window { connections, .. }: &mut Window, now: Duration) {
+        let streams = &self.streams[..self.count_slots()];
+        let has_failed = |it: &Connection| !it.is_open || it.credits.is_overdue(now);
+        if streams.iter().filter(|it| has_failed(&connections[it.connection])).count() != 1 {
+            return;
+        }
+        let is_source = |slot: usize| {
+            self.is_current(slot) && !has_failed(&connections[streams[slot].connection])
+        };
+        if (0..streams.len()).any(is_source) {
+            for stream in streams {
+                let connection = &mut connections[stream.connection];
+                if stream.is_behind_queue(connection) && !has_failed(connection) {
+                    connection.drop_queued_records();
+                }
+            }
+        }
+    }
+
     pub fn tick(&mut self, window: &mut Window, now: Duration, output: &mut impl ClientOutput) {
         self.start_burst();
         if !self.has_pending() {
@@ -468,6 +493,9 @@ impl Flusher {
             return;
         }
         let previous_tick = std::mem::replace(&mut self.last_tick, now).max(self.last_progress);
+        if self.is_stalled(MAX_QUEUE_WAIT, now) {
+            self.clear_needed_queues(window, now);
+        }
         let mut is_recovery_waiting = false;
         for slot in 0..self.count_slots() {
             let connection = &mut window.connections[self.streams[slot].connection];

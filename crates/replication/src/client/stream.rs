@@ -75,6 +75,11 @@ impl Stream {
         self.is_waiting && self.next_index < pending.get_end_index()
     }
 
+    /// Returns whether the stream's records must follow earlier ones in the connection's queue.
+    pub fn is_behind_queue(&self, connection: &Connection) -> bool {
+        !connection.has_passed(self.queue_position)
+    }
+
     /// Returns whether the request for the replica's head, or a resend, waits for credit.
     pub fn is_recovery_waiting(&self, connection: &Connection) -> bool {
         self.state == ReplicaState::Recovering

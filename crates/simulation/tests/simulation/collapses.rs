@@ -89,7 +89,8 @@ fn run_slow_quorum(has_lagged: bool) {
     simulation.set_throttle(Node(A), Throttle::from_milliseconds(14, 200));
     simulation.stop_node(B, Termination::Crash);
     simulation.set_load(200, Write::Small);
-    run_phase(&mut simulation, "catching up", 30);
+    let catching_up = run_phase(&mut simulation, "catching up", 30);
+    simulation.check_tickets(catching_up, 8 * SECOND);
     let current = run_phase(&mut simulation, "current", 10);
     simulation.check_tickets(current, SECOND);
     simulation.check_contents();
