@@ -289,9 +289,7 @@ fn moves_out_of_a_sparse_segment_leave_the_space_for_a_delete() {
     assert!(lowest_free_bytes > held_bytes / 4, "{lowest_free_bytes} bytes are free");
 }
 
-/// A known bug: a copy is written to the WAL, and then to a segment.
 #[test]
-#[should_panic(expected = "the node does not copy a database that fits its disk")]
 fn a_copy_needs_only_the_space_of_its_database() {
     let options = StorageOptions { reserved_disk_bytes: 64 << 10, ..Default::default() };
     let mut cluster = start_cluster(Default::default(), 1, &options);

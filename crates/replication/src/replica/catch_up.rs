@@ -325,7 +325,7 @@ impl Copies {
     /// Returns what `byte_count` bytes of a full copy count towards the limit of
     /// [`ReplicaOutput::get_copy_limit_bytes`]. A staged copy is not written to the WAL too.
     pub fn compute_disk_charge(&self, file_size: u64, byte_count: u64) -> u64 {
-        let is_staged = self.staging_bytes.is_some_and(|bytes| file_size >= 2 * bytes);
+        let is_staged = self.staging_bytes.is_some_and(|bytes| file_size >= bytes);
         if is_staged { byte_count / 2 } else { byte_count }
     }
 

@@ -16,6 +16,8 @@ pub const REPLY_BYTES: usize = 256 << 10;
 /// More durable records than this are sent as a snapshot. A busy database changes the same rows
 /// again, and the receiver's work then follows the bytes that differ and not the commits.
 const MAX_UNMERGED_RECORD_COUNT: u64 = 16;
+/// So are records of this size together, which the receiver then need not write to its WAL.
+const MAX_UNMERGED_BYTES: usize = 1 << 20;
 
 /// The changes that the storage engine reads from `view`, which is at `state`.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
@@ -196,7 +198,10 @@ impl Log {
         }
         let base_index = self.get_base().head.position.index;
         let after_index = if self.contains(position) { position.index } else { since_index };
-        let is_merged = durable_index > after_index.saturating_add(MAX_UNMERGED_RECORD_COUNT);
+        let missing_count = durable_index.saturating_sub(after_index);
+        let missing = self.iter_records_after(after_index).take(missing_count as usize);
+        let is_merged = missing_count > MAX_UNMERGED_RECORD_COUNT
+            || missing.map(|record| record.patches.len()).sum::<usize>() >= MAX_UNMERGED_BYTES;
         if after_index >= base_index && !(is_merged && self.can_serve_pages()) {
             return Some(CopyStart::Records(after_index));
         }

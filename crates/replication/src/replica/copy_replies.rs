@@ -10,6 +10,7 @@ use pagegate_protocol::{CopyPiece, DatabaseId, NodeId, Rank, ShardId};
 
 use super::catch_up::{MAX_TARGET_FAILURES, Schedule};
 use super::copy_sources::{Lane, OpenRequest};
+use super::copy_staging::Stage;
 use super::database::Installation;
 use super::{Replica, ReplicaOutput};
 use crate::instrumentation::{Bug, count_branch, has_bug};
@@ -123,7 +124,12 @@ impl Replica {
         let is_abandoned = piece.is_refusal() && is_current && catch_up.failure_count > 0;
         let mut assembler = catch_up.assembler.take().unwrap_or_default();
         let is_accepted = assembler.add_piece(piece);
-        let needed_bytes = needed_bytes.max(assembler.get_transfer().count_bytes() as u64);
+        if let (None, Some(min_bytes)) = (catch_up.stage, self.copies.staging_bytes) {
+            catch_up.stage =
+                Stage::new_if_large((&assembler, &database.log), min_bytes, &mut self.last_token);
+        }
+        let held_bytes = assembler.get_transfer().count_bytes() as u64;
+        let needed_bytes = needed_bytes.max(held_bytes >> u32::from(catch_up.stage.is_some()));
         let is_complete = is_accepted && assembler.has_all_pages();
         let installation = match &mut catch_up.stage {
             _ if is_accepted && needed_bytes > limit_bytes => {

@@ -13,7 +13,7 @@ use pagegate_protocol::{CopyAssembler, DatabaseId, LogState, PAGE_SIZE};
 use super::catch_up::{CatchUp, Schedule};
 use super::copy_replies::RequestEnd;
 use super::database::Installation;
-use super::{PageView, Replica, ReplicaOutput};
+use super::{Log, PageView, Replica, ReplicaOutput};
 use crate::instrumentation::{Bug, count_branch, has_bug};
 
 /// No further copy is requested while this many requests' bytes wait for the disk.
@@ -25,6 +25,7 @@ pub(super) struct Stage {
     id: u64,
     /// The `BasePages::copy_number` of the pages on which a copy of changes applies.
     copy_number: u64,
+    has_had_task: bool,
     /// The size of the running task.
     running_bytes: Option<u64>,
     /// Whether a piece has arrived since the copy was last offered to its log, and then its `is_last`.
@@ -55,6 +56,27 @@ pub enum StageResult {
     Failed,
 }
 
+impl Stage {
+    /// Returns the stage of the incomplete copy in `assembler` for `log`, if that is or will be large.
+    pub fn new_if_large(
+        (assembler, log): (&CopyAssembler, &Log),
+        min_bytes: u64,
+        last_token: &mut u64,
+    ) -> Option<Self> {
+        let state = assembler.get_state().filter(|_| !assembler.has_all_pages())?;
+        let is_large = match assembler.is_full_copy() {
+            true => state.file_size >= min_bytes,
+            // Changes to pages that cannot be read stay in memory.
+            false => assembler.count_patch_bytes() as u64 >= min_bytes && log.can_serve_pages(),
+        };
+        is_large.then(|| {
+            *last_token += 1;
+            let (id, copy_number) = (*last_token, log.pages.copy_number);
+            Self { id, copy_number, has_had_task: false, running_bytes: None, new_piece: None }
+        })
+    }
+}
+
 impl CatchUp {
     /// Returns whether the copy needs no further piece before the disk has answered.
     pub fn awaits_disk(&self) -> bool {
@@ -70,7 +92,7 @@ fn count_remaining_bytes(assembler: &CopyAssembler) -> u64 {
 }
 
 impl Replica {
-    /// Stages the copies that hold `byte_count` bytes of patches. By default none is.
+    /// Stages the copies of at least `byte_count` bytes, in steps of that size. By default none is.
     pub fn set_staging_bytes(&mut self, byte_count: u64) {
         self.copies.staging_bytes = Some(byte_count.max(PAGE_SIZE as u64));
     }
@@ -106,33 +128,19 @@ impl Replica {
     /// Returns the next task. Each stage has one at a time, until [`Self::complete_stage_task`].
     pub fn take_stage_task(&mut self) -> Option<StageTask> {
         let min_bytes = self.copies.staging_bytes?;
-        let is_due = |(id, catch_up, assembler): &(DatabaseId, &CatchUp, &CopyAssembler)| {
-            let is_large = assembler.count_patch_bytes() as u64 >= min_bytes;
-            match catch_up.stage {
-                Some(stage) => {
-                    stage.running_bytes.is_none() && (is_large || catch_up.awaits_disk())
-                }
-                // A copy of changes to pages that cannot be read stays in memory.
-                None => {
-                    is_large
-                        && !assembler.has_all_pages()
-                        && (assembler.is_full_copy() || self.databases[id].log.can_serve_pages())
-                }
-            }
+        let is_due = |(_, catch_up, assembler): &(DatabaseId, &CatchUp, &CopyAssembler)| {
+            catch_up.stage.is_some_and(|stage| stage.running_bytes.is_none())
+                && (assembler.count_patch_bytes() as u64 >= min_bytes || catch_up.awaits_disk())
         };
         let (id, ..) = self.iter_begun_copies().find(is_due)?;
         let database = self.databases.get_mut(&id).expect("found above");
         let (log, catch_up) = (&database.log, database.catch_up.as_mut().expect("found above"));
         let assembler = catch_up.assembler.as_mut().expect("found above");
         let is_full_copy = assembler.is_full_copy();
-        let own_view = (catch_up.stage.is_none() && !is_full_copy)
-            .then(|| log.build_view(id, log.get_durable_index()))
-            .filter(|_| !has_bug(Bug::StageWithoutOwnChanges));
-        let stage = catch_up.stage.get_or_insert_with(|| {
-            self.last_token += 1;
-            let (id, copy_number) = (self.last_token, log.pages.copy_number);
-            Stage { id, copy_number, running_bytes: None, new_piece: None }
-        });
+        let stage = catch_up.stage.as_mut().expect("found above");
+        let is_first = !std::mem::replace(&mut stage.has_had_task, true);
+        let own_view = (is_first && !is_full_copy && !has_bug(Bug::StageWithoutOwnChanges))
+            .then(|| log.build_view(id, log.get_durable_index()));
         stage.running_bytes = Some(assembler.count_patch_bytes() as u64);
         Some(StageTask {
             database: id,

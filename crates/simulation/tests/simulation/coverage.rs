@@ -7,8 +7,8 @@ use std::path::Path;
 use pagegate_simulation::{RunOptions, run_seeds, take_branch_counts};
 
 use crate::{
-    disk_failures, exports, fencing, flushing, losses, membership, page_store, prefetches,
-    regressions,
+    disk_failures, exports, fencing, flow_control, flushing, losses, membership, page_store,
+    prefetches, regressions,
 };
 
 /// Adds the string literals in the arguments of each `count_branch` call under `path`.
@@ -41,6 +41,7 @@ fn the_fixed_seeds_pass_and_reach_every_fault_and_branch() {
 
     // Fewer than one seed in 300 reaches the branches of these scenarios.
     flushing::a_large_batch_is_atomic_across_checkpoints_and_power_loss();
+    flow_control::a_commit_does_not_wait_for_the_queue_of_a_slow_node_that_its_quorum_needs();
     losses::two_old_disks_wait_for_the_operator_and_then_yield_to_the_third();
     membership::a_node_with_a_full_wal_adopts_eight_maps_at_once_and_the_rest_later();
     regressions::a_retried_delete_keeps_a_database_that_a_rival_has_created_since();

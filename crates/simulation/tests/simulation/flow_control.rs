@@ -122,6 +122,20 @@ pub fn a_withheld_node_gets_the_records_that_need_its_vote() {
 }
 
 #[test]
+pub fn a_commit_does_not_wait_for_the_queue_of_a_slow_node_that_its_quorum_needs() {
+    let (mut simulation, session) = start_cluster_with(build_profile(4 << 20), 0);
+    set_host_links(&mut simulation, 0, &[C], LinkMode::Delay(Duration::from_millis(100)));
+    // The queue of C takes about ten seconds.
+    (0..400).for_each(|_| _ = simulation.write_durably(session, Write::Fill(1)));
+    simulation.stop_node(B, Termination::Crash);
+    simulation.send_write(session, Write::Small);
+    assert!(
+        simulation.run_until(Duration::from_secs(1), |it| it.get_session(session).is_drained())
+    );
+    simulation.check_recovery();
+}
+
+#[test]
 fn a_record_that_a_restarting_node_dropped_is_sent_again_when_it_votes() {
     let (mut simulation, session) = start_cluster();
     set_host_links(&mut simulation, 0, &[B], LinkMode::Drop);
