@@ -38,10 +38,28 @@ produced. A prefix that ends before the start record which made it durable decla
 **Order.** Logs that a host writes go first and have a window of their own; the others keep one request while that window is in use. Copies that have begun precede new ones, which
 bounds how many are incomplete. The repair rate counts the bytes that arrive, not file sizes.
 
+## Staging
+
+A copy of 1 MiB or more goes to a segment of its own as it arrives, and one WAL entry installs it. It is thus written once, and needs its own size on the disk and a few MiB of memory.
+
+| Question | Decision |
+|---|---|
+| One layer for each job, or one that continues | It continues. A layer for each 4 MiB would be merged again at once, which needs the second copy of the space that staging is to save. |
+| What a copy of changes applies on | The node's stored layers at the installation. Its first job adds the node's own unfolded changes, without copy operations. Pinning the layers from the start would hold back every removal of a file for as long as a source stalls. |
+| What the WAL entry names | All layers of the database, by their checksums. The durable catalog may have older ones than the copy needs. If a checkpoint changes the layers during the last job, that job is repeated, because its fsync of the directory may have missed a name. |
+| Verification | A full copy is read back and each page is built, since it may replace damaged pages. A copy of changes is not: that would read the whole database while a quorum waits. |
+| A restart of the receiver | Loses the staged pages. Keeping them would need a second kind of catalog entry. |
+
+## The host's queue
+
+With the copies merged, tickets beside the slow node still waited 14 s. A profile showed 55% of that node's time in its commit thread: the host was sending it 120 MiB of records that
+already had their quorum, and the records that needed its vote came after those. The host now drops that queue once a commit has waited 0.5 s for it, one member has failed, and another has the records.
+Bounding the queue by age instead would have turned each pause of a second into copies, also while a quorum is running.
+
 ## Checks
 
 The model check has a scenario in which each request gets one page while the sources fold, and finds the deliberate bug `SkipLaterCopyPass`. So do the simulator's seeds, which use requests of
-1, 3 and 1,024 pages. The first version failed four directed scenarios, for three reasons: a repair was no longer paced once a prefix was installed, a copy that waited for its turn kept reporting
+1, 3 and 1,024 pages. Only the simulator runs the staging, with the bugs `InstallUnsyncedCopy` and `StageWithoutOwnChanges`. The first version failed four directed scenarios, for three reasons: a repair was no longer paced once a prefix was installed, a copy that waited for its turn kept reporting
 a full disk, and a low repair rate divided small databases into single pages.
 
 ## Results

@@ -230,6 +230,7 @@ impl Node {
         let map = self.disk.map.as_ref().unwrap_or(&context.map).clone();
         self.replica =
             Replica::new(map, node, self.start_count << 32 | (self.address as u64) << 16);
+        self.replica.set_page_length(context.scenario.page_length);
         self.replica.set_copy_request_bytes(context.scenario.copy_request_bytes);
         if let Some(log) = &self.disk.log {
             self.replica.restore_log(context.database, log.clone());

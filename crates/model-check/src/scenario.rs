@@ -82,6 +82,8 @@ pub struct Scenario {
     pub max_incarnation: u32,
     /// The credit of a request for copies. With 1, each request gets one page or one record.
     pub copy_request_bytes: u64,
+    /// The most logs in one message. With 1, a summary begins with digests alone.
+    pub page_length: usize,
     pub hosts: Vec<HostPlan>,
     pub(crate) setup: Vec<SetupStep>,
     pub(crate) goals: Vec<Goal>,

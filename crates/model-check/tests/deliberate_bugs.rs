@@ -68,6 +68,16 @@ fn detects_a_resumed_copy_without_its_later_pass() {
 }
 
 #[test]
+fn detects_a_digest_without_the_promise() {
+    assert_detected(Bug::DigestWithoutPromise, "digests", LOST_WRITE);
+}
+
+#[test]
+fn detects_a_digest_without_the_head() {
+    assert_detected(Bug::DigestWithoutHead, "digests", LOST_WRITE);
+}
+
+#[test]
 fn detects_skipped_fence() {
     assert_detected(Bug::SkipFence, "takeover", LOST_WRITE);
 }

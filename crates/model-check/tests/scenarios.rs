@@ -31,7 +31,7 @@ macro_rules! define_scenario_tests {
 
 define_scenario_tests! {
     takeover, rival_creates, rival_opens, abandoned_tail, delete, contested_delete, recreate,
-    chunks, reads, takeover_reads, retries, rollback, rollback_takeover, two_rollbacks,
+    chunks, reads, takeover_reads, retries, rollback, rollback_takeover, digests, two_rollbacks,
     missing_mount, overlapping_restarts, two_restarts, running_copy,
     return_of_the_original, simultaneous_copies, fold_takeover, fold_reads, partial_snapshot, resumed_snapshot, full_snapshot,
     page_damage, learner, replacement, joint_quorums, copied_promise, earlier_epoch, abort,

@@ -14,7 +14,7 @@ use crate::admin::{AdminReply, AdminRequest};
 use crate::{
     ChangeRequest, Changes, ClusterMap, CopyPiece, CopyRequest, DatabaseId, DatabaseName, DuePage,
     DueRequest, Generation, Head, Incarnations, LogState, MapDifference, MemberState, NodeId,
-    Position, ProcessNonces, Record, ShardConfig, ShardId, StoredShard, TransferPart,
+    Position, ProcessNonces, Record, ShardConfig, ShardId, StoredShard, SummaryPage, TransferPart,
 };
 
 /// The unit of the share in [`Reply::Credit`].
@@ -147,7 +147,7 @@ pub enum Request {
         token: u64,
         incarnation: u32,
         /// `None` asks for no logs.
-        page: Option<ListPage>,
+        page: Option<SummaryPage>,
     },
     /// Answered by `Map` if the node's version is above `known_version`, or else by `MapVersion`.
     GetMap {
@@ -253,6 +253,8 @@ pub struct ShardSummary {
     /// Whether every log has reached the rank that the member's last start requires.
     pub is_recovered: bool,
     pub logs: Vec<LogSummary>,
+    /// In a page of digests, those of each leaf's logs that `logs` omits. A digest of 0 is omitted.
+    pub digests: Vec<(u8, u128)>,
 }
 
 /// One database in a listing. Deleted databases are included, so that ranks can be compared.
@@ -353,7 +355,7 @@ pub enum Reply {
         token: u64,
         summary: ShardSummary,
         /// The request's page, whose logs `summary` has.
-        page: Option<ListPage>,
+        page: Option<SummaryPage>,
         next: Option<DatabaseId>,
     },
     /// The version of the node's map. Also answers a request of an earlier configuration epoch, and

@@ -159,7 +159,10 @@ fn build_requests() -> Vec<Request> {
             config_epoch,
             token,
             incarnation: 24,
-            page: Some(ListPage::After(database)),
+            page: Some(SummaryPage::Leaves(
+                [3, 200].into_iter().collect(),
+                ListPage::After(database),
+            )),
         },
         Request::Compare { shard, config_epoch, token, logs: vec![build_log_summary()] },
         Request::PrepareHistory { shard, config_epoch, token },
@@ -263,6 +266,7 @@ fn build_replies() -> Vec<Reply> {
         nonces: [42, 43, 44, 45],
         state: MemberState::Lost,
         is_recovered: false,
+        digests: vec![(3, u128::MAX - 1)],
         logs,
     };
     let pages = vec![FetchedPage { page_index: 35, checksum: 36, bytes: vec![37].into() }];
@@ -315,7 +319,13 @@ fn build_replies() -> Vec<Reply> {
             incarnations,
             nonces: [42, 43, 44, 45],
         },
-        Reply::Summary { shard, token, summary, page: Some(ListPage::First), next },
+        Reply::Summary {
+            shard,
+            token,
+            summary,
+            page: Some(SummaryPage::Leaves([3, 200].into_iter().collect(), ListPage::First)),
+            next,
+        },
         Reply::Compared { shard, token, logs: vec![Some(build_log_summary()), None], incarnations },
         Reply::HistoryPrepared { shard, token, stored: Some(STORED_SHARD) },
         Reply::Admin { token, reply: AdminReply::Running(build_map()) },

@@ -8,8 +8,8 @@ use std::time::Duration;
 use pagegate_protocol::admin::ShardCondition;
 use pagegate_protocol::{
     ClusterMap, CopyPiece, CopyRequest, DatabaseName, DigestAnswer, Generation, Head, Incarnations,
-    ListPage, LogState, LogSummary, MAX_COPY_BYTES, MemberState, NodeId, NodeInfo, PAGE_SIZE,
-    Position, Reply, Request, Role, ShardId, ShardSummary, SnapshotSlice, patch,
+    LogState, LogSummary, MAX_COPY_BYTES, MemberState, NodeId, NodeInfo, PAGE_SIZE, Position,
+    Reply, Request, Role, ShardId, ShardSummary, SnapshotSlice, SummaryPage, patch,
 };
 use pagegate_replication::replica::{
     BasePages, Change, ConnectionId, CopyTask, Log, PageCondition, ReadTask, Replica,
@@ -141,8 +141,15 @@ impl Receiver {
             nonces,
         };
         (incarnations.slots[slot], nonces[slot]) = (1, NONCE);
-        let summary = ShardSummary { incarnations, nonces, state, is_recovered: true, logs };
-        let page = Some(ListPage::First);
+        let summary = ShardSummary {
+            incarnations,
+            nonces,
+            state,
+            is_recovered: true,
+            logs,
+            digests: Vec::new(),
+        };
+        let page = Some(SummaryPage::Digests);
         for reply in [answer, Reply::Summary { shard, token, summary, page, next: None }] {
             for peer in PEERS {
                 replica.handle_reply(peer, reply.clone(), now, &mut output);

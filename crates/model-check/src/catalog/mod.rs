@@ -54,6 +54,7 @@ fn build_base(name: &'static str, hosts: &[HostPlan]) -> Scenario {
         copied_node: None,
         max_incarnation: u32::MAX,
         copy_request_bytes: u64::MAX,
+        page_length: usize::MAX,
         hosts: hosts.to_vec(),
         setup: vec![Open { host: 0, nodes: ALL_NODES }, Commit { host: 0, nodes: ALL_NODES }],
         goals: branch_goals!["model: ticket resolved"],

@@ -8,6 +8,7 @@ pub fn list_small() -> Vec<Scenario> {
     vec![
         build_rollback(),
         build_rollback_takeover(),
+        build_digests(),
         build_two_rollbacks(),
         build_missing_mount(),
         build_overlapping_restarts(),
@@ -67,6 +68,16 @@ fn build_rollback() -> Scenario {
         ],
         ..build_base("rollback", &[plan_writer(1, 2, ALL_NODES)])
     }
+}
+
+/// The node that rolls back learns what it has lost from digests.
+fn build_digests() -> Scenario {
+    let mut scenario = Scenario { name: "digests", page_length: 1, ..build_rollback_takeover() };
+    scenario.goals.extend(branch_goals![
+        "restart: equal leaf skipped",
+        "restart: summary continued in another page"
+    ]);
+    scenario
 }
 
 /// The only node that both generations reach rolls back, and can lose its promise or a commit.

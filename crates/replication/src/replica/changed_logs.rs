@@ -8,8 +8,7 @@
 //! votes, as of the time at which they were built.
 
 use std::collections::BTreeMap;
-use std::collections::btree_map::Entry;
-use std::ops::Bound;
+use std::ops::{Bound, RangeInclusive};
 use std::time::Duration;
 
 use pagegate_protocol::health::LAG_DETECTION_TIME;
@@ -66,6 +65,10 @@ pub(super) struct ChangedLogs {
 }
 
 impl ChangedLogs {
+    pub fn iter_ids(&self, ids: RangeInclusive<DatabaseId>) -> impl Iterator<Item = &DatabaseId> {
+        self.logs.range(ids).map(|(id, _)| id)
+    }
+
     /// Includes `database` in the following passes.
     #[inline]
     pub fn add(&mut self, database: &mut Database) {
@@ -98,12 +101,7 @@ impl Replica {
             now >= self.changed_logs.passes.get(id).map_or(first_pass, |pass| pass.next_page)
         };
         for id in self.shards.keys().copied().filter(is_voting).filter(is_due).collect::<Vec<_>>() {
-            if let Entry::Vacant(entry) = self.changed_logs.passes.entry(id) {
-                entry.insert(Pass::default());
-                // Nothing on disk says which logs the peers have seen.
-                let add_log = |database: &mut Box<Database>| self.changed_logs.add(database);
-                self.databases.update_range(self.map.get_id_range(id), add_log);
-            }
+            self.changed_logs.passes.entry(id).or_default();
             self.send_page(id, now, output);
         }
     }

@@ -56,6 +56,10 @@ impl LagCounts {
         counts
     }
 
+    pub fn get(self, lag: Lag) -> u32 {
+        self.0[lag as usize]
+    }
+
     /// Returns the counts with the part `old` replaced by `new`.
     fn replace(self, old: Self, new: Self) -> Self {
         Self(std::array::from_fn(|index| self.0[index] - old.0[index] + new.0[index]))
@@ -126,9 +130,9 @@ impl Replica {
         if self.copies.lagging.is_empty() {
             return 0;
         }
-        let count = self.databases.get_lag_counts(shard).0[lag as usize];
+        let count = self.databases.get_lag_counts(shard).get(lag);
         let lagging = || self.copies.lagging.range(self.map.get_id_range(shard));
-        let count_log = |id| LagCounts::from_database(&self.databases[id]).0[lag as usize];
+        let count_log = |id| LagCounts::from_database(&self.databases[id]).get(lag);
         debug_assert_eq!(count, lagging().map(count_log).sum::<u32>(), "in shard {shard}");
         count
     }

@@ -26,13 +26,13 @@ mod shards;
 mod silent_nodes;
 
 use std::collections::BTreeMap;
-use std::ops::{Bound, RangeBounds, RangeInclusive};
+use std::ops::{Bound, RangeBounds};
 use std::sync::Arc;
 use std::time::Duration;
 
 use pagegate_protocol::admin::ShardCondition;
 use pagegate_protocol::{
-    ClusterMap, DatabaseId, Incarnations, ListPage, MAX_LISTED_LOG_COUNT, NodeId, Reply, ShardId,
+    ClusterMap, DatabaseId, Incarnations, MAX_LISTED_LOG_COUNT, NodeId, Reply, ShardId,
 };
 
 use self::catch_up::Copies;
@@ -57,26 +57,6 @@ use crate::instrumentation::count_branch;
 
 /// The interval at which the caller invokes [`Replica::tick`].
 pub const TICK_INTERVAL: Duration = Duration::from_millis(50);
-
-/// Returns the first `page_length` databases of `page` within `ids`, and the last one's identifier if
-/// more follow.
-fn list_page(
-    databases: &Databases,
-    ids: RangeInclusive<DatabaseId>,
-    page: ListPage,
-    page_length: usize,
-) -> (Vec<&Database>, Option<DatabaseId>) {
-    let (first, last) = ids.into_inner();
-    let start = match page {
-        ListPage::First => Bound::Included(first),
-        ListPage::After(id) => Bound::Excluded(id.clamp(first, last)),
-    };
-    let range = databases.range((start, Bound::Included(last)));
-    let mut remaining = range.map(|(_, database)| &**database);
-    let listed: Vec<_> = remaining.by_ref().take(page_length).collect();
-    let next = remaining.next().and(listed.last()).map(|database| database.id);
-    (listed, next)
-}
 
 /// The replicas on one node. The caller restores the state on disk with [`Self::restore_log`] and
 /// [`Self::replay`] and then calls [`Self::start`], before any other call.

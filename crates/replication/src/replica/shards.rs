@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use pagegate_protocol::admin::ShardCondition;
 use pagegate_protocol::{
-    Incarnations, ListPage, MemberState, NodeId, Reply, ShardConfig, ShardId, StoredShard,
+    Incarnations, MemberState, NodeId, Reply, ShardConfig, ShardId, StoredShard, SummaryPage,
 };
 
 use super::lag_counts::Lag;
@@ -32,6 +32,7 @@ impl Replica {
             databases: &mut self.databases,
             ids: self.map.get_id_range(id),
             copies: &mut self.copies,
+            changed_logs: &mut self.changed_logs,
             last_heard: &self.last_heard,
             process_nonce: self.start_token,
             page_length: self.page_length,
@@ -104,7 +105,7 @@ impl Replica {
         (connection, node): (ConnectionId, NodeId),
         (id, config_epoch): (ShardId, u32),
         token: u64,
-        (incarnation, page): (u32, Option<ListPage>),
+        (incarnation, page): (u32, Option<SummaryPage>),
         output: &mut impl ReplicaOutput,
     ) -> bool {
         let is_answered = self.update_shard(id, output, |shard, context| {

@@ -8,8 +8,8 @@ use rayon::prelude::*;
 
 use crate::membership_safety::*;
 use crate::{
-    exports, fault_matrix, flow_control, histories, idle_tails, losses, membership, page_store,
-    prefetches, regressions, restarts, staged_copies,
+    digests, exports, fault_matrix, flow_control, histories, idle_tails, losses, membership,
+    page_store, prefetches, regressions, restarts, staged_copies,
 };
 
 /// Only the seeds that take points fail with this.
@@ -70,6 +70,8 @@ fn get_detection(bug: Bug) -> (&'static str, Option<fn()>) {
         }
         Bug::InstallUnsyncedCopy => ("unexplained damage", Some(staged_copies::a_staged_copy_survives_a_power_loss_once_it_is_installed)),
         Bug::StageWithoutOwnChanges => ("unexplained damage", Some(staged_copies::staged_changes_keep_the_records_that_the_node_has_not_folded)),
+        Bug::DigestWithoutPromise => ("promise lost", Some(digests::an_old_disk_recovers_a_promise_that_only_a_digest_shows)),
+        Bug::DigestWithoutHead => ("commit lost", Some(digests::an_old_disk_recovers_a_commit_that_only_a_digest_shows)),
         Bug::AssumeCleanClose => ("wrong outcome", None),
         Bug::MergeFirstPageOnly => {
             (LOST_WRITE, Some(restarts::an_empty_disk_recovers_every_page_of_a_summary))

@@ -7,6 +7,7 @@ mod closes;
 mod collapses;
 #[cfg(debug_assertions)]
 mod coverage;
+mod digests;
 mod disk_failures;
 mod disk_model;
 mod exports;

@@ -5,13 +5,16 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use pagegate_protocol::{DatabaseId, ListPage, LogSummary, MemberState, NodeId, ShardSummary};
+use pagegate_protocol::{
+    DatabaseId, Leaves, LogSummary, MemberState, NodeId, ShardSummary, SummaryPage,
+};
 
-use super::summary_pages::{AssemblyStep, SummaryAssembler};
+use super::summary_pages::{AssemblyStep, PeerSummary, SummaryAssembler};
 use super::{Context, CopyState, Phase, Shard, Summaries};
 use crate::Votes;
 use crate::instrumentation::{Bug, count_branch, has_bug};
-use crate::replica::{Replica, ReplicaOutput, list_page};
+use crate::replica::lag_counts::Lag;
+use crate::replica::{Replica, ReplicaOutput};
 
 /// For each database in the peers' summaries, the log of the highest rank and a peer that holds it.
 pub(super) type BestLogs<'a> = BTreeMap<DatabaseId, (NodeId, &'a LogSummary)>;
@@ -23,7 +26,7 @@ impl Shard {
         &mut self,
         node: NodeId,
         (incarnation, nonce): (u32, u64),
-        page: Option<ListPage>,
+        page: Option<SummaryPage>,
         context: &mut Context<'_, impl ReplicaOutput>,
     ) -> Option<(ShardSummary, Option<DatabaseId>)> {
         if self.is_probing() && self.lost_members.is_empty() {
@@ -41,16 +44,16 @@ impl Shard {
             }
             self.update_record(context.output, |it| it.set_incarnation(slot, incarnation, nonce));
         }
-        let list =
-            |page| list_page(context.databases, context.ids.clone(), page, context.page_length);
-        let (databases, next) =
-            page.filter(|_| self.record.is_in_current_history()).map(list).unwrap_or_default();
+        let page = page.filter(|_| self.record.is_in_current_history());
+        let (logs, digests, next) =
+            page.map(|it| context.build_summary_page(it)).unwrap_or_default();
         let summary = ShardSummary {
             incarnations: self.record.incarnations,
             nonces: self.record.nonces,
             state: self.record.get_state(),
             is_recovered: self.is_recovered(),
-            logs: databases.iter().map(|database| database.summarize()).collect(),
+            logs,
+            digests,
         };
         Some((summary, next))
     }
@@ -59,7 +62,7 @@ impl Shard {
     pub fn handle_summary(
         &mut self,
         node: NodeId,
-        (summary, page, next): (ShardSummary, Option<ListPage>, Option<DatabaseId>),
+        (summary, page, next): (ShardSummary, Option<SummaryPage>, Option<DatabaseId>),
         now: Duration,
         context: &mut Context<'_, impl ReplicaOutput>,
     ) {
@@ -71,8 +74,10 @@ impl Shard {
         }
         // A joining node uses no log of a recovering member, so it needs no further page.
         let is_ignored = self.is_joining() && !summary.is_recovered;
-        let next = next.filter(|_| !is_ignored || has_bug(Bug::CopyFromUnrecoveredMember));
-        match page.map(|page| self.assembler.add_page(node, summary, page, next)) {
+        let needs_logs = !is_ignored || has_bug(Bug::CopyFromUnrecoveredMember);
+        match page
+            .map(|page| self.assembler.add_page(node, (summary, page, next), needs_logs, context))
+        {
             Some(AssemblyStep::Complete(summary)) => {
                 self.summaries.insert(node, summary);
                 self.merge_summaries(now, context);
@@ -108,7 +113,7 @@ impl Shard {
     /// If it is one of two running processes of a node, it lacks the votes of the other.
     fn are_crash_consistent(&self, summaries: &Summaries) -> bool {
         let mut votes = Votes::new(&self.record.config);
-        for (node, summary) in summaries {
+        for (node, PeerSummary { summary, .. }) in summaries {
             votes.insert(self.get_slot(*node), (), summary.incarnations);
         }
         summaries.keys().all(|node| votes.get_current(self.get_slot(*node)).is_some())
@@ -124,10 +129,10 @@ impl Shard {
         let mut summaries = std::mem::take(&mut self.summaries);
         // The leaving member may hold the only other copy of what a recovering member lacks.
         let is_staying = |node: &NodeId| self.record.config.get_final_members().contains(node);
-        let is_ignored = |node: &NodeId, summary: &ShardSummary| {
+        let is_ignored = |node: &NodeId, PeerSummary { summary, .. }: &PeerSummary| {
             self.is_joining() && is_staying(node) && !summary.is_recovered
         };
-        let lost_members = self.list_lost_members(|node| Some(summaries.get(&node)?.state));
+        let lost_members = self.list_lost_members(|node| Some(summaries.get(&node)?.summary.state));
         if summaries.iter().any(|(node, summary)| is_ignored(node, summary))
             && !has_bug(Bug::CopyFromUnrecoveredMember)
         {
@@ -156,7 +161,7 @@ impl Shard {
         assert!(self.record.is_in_current_history(), "shard {}: {:?}", self.id, self.record);
         let own_slot = self.get_own_slot();
         self.update_record(context.output, |record| {
-            for summary in summaries.values() {
+            for PeerSummary { summary, .. } in summaries.values() {
                 record.merge_incarnations(own_slot, summary.incarnations, summary.nonces);
             }
         });
@@ -169,7 +174,8 @@ impl Shard {
         // Of equal logs the later peer wins, and alternating the order spreads the copies.
         let mut peers: Vec<_> = summaries.iter().collect();
         peers.rotate_left(self.id.0 as usize % summaries.len());
-        for (node, log) in peers.iter().flat_map(|(node, s)| s.logs.iter().map(|log| (**node, log)))
+        for (node, log) in
+            peers.iter().flat_map(|(node, s)| s.summary.logs.iter().map(|log| (**node, log)))
         {
             if takes_promises {
                 Replica::get_or_insert(context.databases, log.database)
@@ -185,13 +191,41 @@ impl Shard {
             set_required_ranks(&best_logs, is_first_merge, now, context);
         }
         self.set_final_ranks(&best_logs, now, context);
+        if is_first_merge {
+            self.add_changed_logs(&summaries, &best_logs, context);
+        }
         self.finish_recovery(context);
+    }
+
+    /// Starts to compare the logs that may differ from a peer's, or whose tails are undecided. Nothing on
+    /// disk says which logs the peers have seen. A log that is being copied joins once it is installed.
+    fn add_changed_logs(
+        &self,
+        summaries: &Summaries,
+        best_logs: &BestLogs<'_>,
+        Context { databases, ids, changed_logs, .. }: &mut Context<'_, impl ReplicaOutput>,
+    ) {
+        let leaves = Leaves::new(ids);
+        databases.update_range(ids.clone(), |database| {
+            let (log, leaf) = (&database.log, leaves.get_leaf(database.id));
+            let may_differ =
+                |peer| summaries.get(&peer).is_none_or(|it| it.different_leaves.contains(leaf));
+            let is_changed = log.get_durable_index() < log.get_head().position.index
+                || best_logs.contains_key(&database.id)
+                || self.iter_peers().any(may_differ);
+            if is_changed && database.is_recovered() {
+                changed_logs.add(database);
+            }
+        });
     }
 
     /// Ends the recovery and the joining node's copy, if their logs have arrived.
     pub fn finish_recovery(&mut self, context: &mut Context<'_, impl ReplicaOutput>) {
-        let mut lagging = context.copies.lagging.range(context.ids.clone());
-        if self.is_recovering() && lagging.all(|id| context.databases[id].is_recovered()) {
+        let counts = context.databases.get_lag_counts(self.id);
+        self.is_copying_many_logs = self.is_recovering()
+            && counts.get(Lag::Unrecovered) as usize > context.count_few_logs()
+            && counts.get(Lag::RequiredCopyFailed) == 0;
+        if self.is_recovering() && counts.get(Lag::Unrecovered) == 0 {
             count_branch("restart: shard recovered");
             self.phase = Phase::Recovered;
             if !self.needs_final_merge() {

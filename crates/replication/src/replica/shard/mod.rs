@@ -23,6 +23,7 @@
 //!    number, and a process needs both peers, so no two processes vote with the same number. A
 //!    second running process of a node is therefore no worse than a rollback of its disk.
 
+mod digests;
 mod history;
 mod joining;
 mod merge;
@@ -37,18 +38,19 @@ use std::time::Duration;
 use pagegate_protocol::admin::ShardCondition;
 use pagegate_protocol::{
     DatabaseId, Generation, Incarnations, JOINING_SLOT, MemberState, NodeId, REPLICA_COUNT,
-    Request, ShardConfig, ShardId, ShardSummary,
+    Request, ShardConfig, ShardId,
 };
 
 use self::joining::CopyState;
 pub(super) use self::probe::ProbeAnswer;
 pub use self::record::{PendingHistory, ShardRecord};
-use self::summary_pages::SummaryAssembler;
+use self::summary_pages::{PeerSummary, SummaryAssembler};
 use super::catch_up::Copies;
+use super::changed_logs::ChangedLogs;
 use super::{Change, ConnectionId, Databases, ReplicaOutput};
 use crate::instrumentation::{Bug, count_branch, has_bug};
 
-type Summaries = BTreeMap<NodeId, ShardSummary>;
+type Summaries = BTreeMap<NodeId, PeerSummary>;
 
 /// What a step of a [`Shard`] uses of its node.
 pub(super) struct Context<'a, Output> {
@@ -56,6 +58,7 @@ pub(super) struct Context<'a, Output> {
     /// The shard's part of `databases`.
     pub ids: RangeInclusive<DatabaseId>,
     pub copies: &'a mut Copies,
+    pub changed_logs: &'a mut ChangedLogs,
     /// The connected peers.
     pub last_heard: &'a BTreeMap<NodeId, Duration>,
     pub process_nonce: u64,
@@ -83,6 +86,8 @@ pub(super) struct Shard {
     /// The peers' summaries since the last merge, while [`Self::needs_summaries`] holds.
     summaries: Summaries,
     assembler: SummaryAssembler,
+    /// Whether a recovery makes progress, and further summaries would list much of the shard again.
+    is_copying_many_logs: bool,
     /// The members that have lost state, while that needs an operator.
     lost_members: Vec<NodeId>,
     /// On the joining node, its progress in the current epoch.
@@ -102,6 +107,7 @@ impl Shard {
             phase: Phase::Probing(BTreeMap::new()),
             summaries: BTreeMap::new(),
             assembler: SummaryAssembler::default(),
+            is_copying_many_logs: false,
             lost_members: Vec::new(),
             copy: CopyState::Started,
             is_declared_intact: false,
@@ -175,7 +181,9 @@ impl Shard {
     /// Returns whether the peers' summaries are merged: during a start, and on the joining node
     /// until its copy of the joint epoch is complete.
     fn needs_summaries(&self) -> bool {
-        matches!(self.phase, Phase::Announcing | Phase::Recovering) || self.needs_final_merge()
+        self.phase == Phase::Announcing
+            || self.is_recovering() && !(self.is_copying_many_logs && self.lost_members.is_empty())
+            || self.needs_final_merge()
     }
 
     /// Returns whether a vote or a replacement waits for the peers' replies.

@@ -3,56 +3,86 @@
 //! A restart needs each log as of some time after the peer's fsync of the announcement, and not all
 //! logs as of one time. So pages that agree in everything but their logs equal one summary: the same
 //! process sent them, in the same state of recovery, and knew the same incarnations.
+//!
+//! A log that no page lists was equal to this member's own when the digests arrived. Promises and ranks
+//! only rise until the next change of history, which discards the pages, so merging it would change nothing.
 
 use std::collections::BTreeMap;
 
-use pagegate_protocol::{DatabaseId, ListPage, NodeId, ShardSummary};
+use pagegate_protocol::{DatabaseId, LeafSet, ListPage, NodeId, ShardSummary, SummaryPage};
 
+use super::Context;
 use crate::instrumentation::{Bug, count_branch, has_bug};
 
-/// The incomplete summaries of one shard, each with the last log of its last page.
+/// A summary with every log that differs from this member's, in no order and possibly twice.
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub(super) struct PeerSummary {
+    pub summary: ShardSummary,
+    /// The leaves whose digests differed.
+    pub different_leaves: LeafSet,
+}
+
+/// The incomplete summaries of one shard, each with its next page.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
-pub(super) struct SummaryAssembler(BTreeMap<NodeId, (ShardSummary, DatabaseId)>);
+pub(super) struct SummaryAssembler(BTreeMap<NodeId, (PeerSummary, SummaryPage)>);
 
 /// The result of [`SummaryAssembler::add_page`].
 pub(super) enum AssemblyStep {
-    Complete(ShardSummary),
+    Complete(PeerSummary),
     RequestNextPage,
     /// The page is not the expected one. The periodic request recovers from a lost page.
     Wait,
 }
 
 impl SummaryAssembler {
-    pub fn get_next_page(&self, node: NodeId) -> ListPage {
-        self.0.get(&node).map_or(ListPage::First, |(_, last)| ListPage::After(*last))
+    pub fn get_next_page(&self, node: NodeId) -> SummaryPage {
+        self.0.get(&node).map_or(SummaryPage::Digests, |(_, page)| *page)
     }
 
-    pub fn add_page(
+    /// With `needs_logs` false, the first page completes the summary.
+    pub fn add_page<Output>(
         &mut self,
         node: NodeId,
-        mut summary: ShardSummary,
-        page: ListPage,
-        next: Option<DatabaseId>,
+        (mut summary, page, next): (ShardSummary, SummaryPage, Option<DatabaseId>),
+        needs_logs: bool,
+        context: &Context<'_, Output>,
     ) -> AssemblyStep {
         if page != self.get_next_page(node) {
             return AssemblyStep::Wait;
         }
-        if let Some((mut earlier, _)) = self.0.remove(&node) {
-            let mut logs = std::mem::take(&mut earlier.logs);
-            logs.append(&mut summary.logs);
-            if earlier != summary {
-                count_branch("restart: summary changed between its pages");
-                return AssemblyStep::RequestNextPage;
+        let digests = std::mem::take(&mut summary.digests);
+        let (joined, next_page) = match (self.0.remove(&node), page) {
+            (Some((mut joined, _)), SummaryPage::Leaves(leaves, _)) => {
+                let mut logs = std::mem::take(&mut joined.summary.logs);
+                logs.append(&mut summary.logs);
+                if joined.summary != summary {
+                    count_branch("restart: summary changed between its pages");
+                    return AssemblyStep::RequestNextPage;
+                }
+                joined.summary.logs = logs;
+                let next = next.filter(|_| !has_bug(Bug::MergeFirstPageOnly));
+                (joined, next.map(|last| SummaryPage::Leaves(leaves, ListPage::After(last))))
             }
-            summary.logs = logs;
-        }
-        match next.filter(|_| !has_bug(Bug::MergeFirstPageOnly)) {
-            Some(last) => {
+            _ => {
+                let different_leaves = context.find_different_leaves(&summary.logs, &digests);
+                // In a leaf without a digest, the peer has listed all its logs.
+                let leaves = digests.iter().map(|(leaf, _)| *leaf);
+                let leaves: LeafSet = leaves.filter(|it| different_leaves.contains(*it)).collect();
+                if digests.len() > leaves.iter().count() {
+                    count_branch("restart: equal leaf skipped");
+                }
+                let next_page = SummaryPage::Leaves(leaves, ListPage::First);
+                let next_page = (leaves != LeafSet::default()).then_some(next_page);
+                (PeerSummary { summary, different_leaves }, next_page)
+            }
+        };
+        match next_page.filter(|_| needs_logs) {
+            Some(next_page) => {
                 count_branch("restart: summary continued in another page");
-                self.0.insert(node, (summary, last));
+                self.0.insert(node, (joined, next_page));
                 AssemblyStep::RequestNextPage
             }
-            None => AssemblyStep::Complete(summary),
+            None => AssemblyStep::Complete(joined),
         }
     }
 }
