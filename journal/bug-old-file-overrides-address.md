@@ -1,4 +1,4 @@
-# A process that starts with an old file never reaches a moved node (open)
+# A process that starts with an old file never reaches a moved node
 
 **Found by** the developer of `set-address`, who recorded it in [membership.md](membership.md).
 
@@ -16,4 +16,7 @@ a deliberate proxy for one node. A stamp in the file, by which a generated entry
 The first of these was then built for hosts: a failed connection dropped the file's last remaining override. A copy of a cluster ran beside its original, with `set-address` done for two of its three nodes, and its third
 node was killed. The copy's host connected to the original's node, and its new database then existed on all three nodes of the original. Without the change it did not. It was not kept.
 
-**Test.** `a_node_that_starts_with_an_old_file_reaches_a_moved_node` is an expected failure.
+**Fix.** The map keeps each node's last four addresses. A file that agrees with the map on one node is of the same deployment, so its former addresses are only outdated. A copy at other
+addresses has none that is former. A file that agrees on no node keeps every entry, and a return to a former address clears the list, so that all nodes can move back by their files.
+
+**Test.** `a_node_that_starts_with_an_old_file_reaches_a_moved_node`.

@@ -69,10 +69,14 @@ Not modelled: the order of messages among running processes, moves of shards, an
 
 Of 26 reproductions of earlier cluster bugs, run through a wrapper that calls `cluster create`, 24 pass. One requires `add-node` to copy `start_marker`, which is gone. One needs the npm package, and did not run.
 
+Disks of release 0.1.0 have neither markers nor nonces, so the first upgrade took those of two foundings, and the model check lost a commit. Their logs do have the random nonces
+of generations. Each member with records must now share one of its 16 lowest with another member, or the command refuses. Excluding the odd disk instead was rejected: with one
+current holder of a commit, a foreign disk and a member that lags, that could have been the holder.
+
 ## What remains
 
 - A restore of all disks without `cluster restore` is undetectable.
-- Disks of release 0.1.0 have neither markers nor nonces. If those of two foundings are mounted during the upgrade, it takes both.
+- If a shard has only disks of one earlier founding of release 0.1.0, or those and one without records, the upgrade takes them. That is an undeclared restore.
 - If every root is damaged, no node has a map, and no command recovers the cluster.
 
 ## Configurations and voters

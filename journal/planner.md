@@ -48,6 +48,8 @@ databases alone, so one that took over 30 s to arrive would have started again. 
 - The planner no longer tracks nodes with an old map, because a node now adopts a map at once.
 - The clock stops while a staying member is down, which is not the target's fault.
 - No counter sees the inside of one WAL write. So the timeout doubles with each stall of a shard, and any disk finishes in the end.
+- Nor does one see a copy that has arrived and waits for two writes, of 17 and 16 s on one simulated disk. Unless the node waits for its peers, the timeout therefore grows by twice its
+  longest completed write. Allowing for them at any time let a learner behind a firewall keep its move.
 - After a stall the shard avoids that node for one timeout. For ten, the node takes only replicas that must move and have no other target. A backoff for
   that shard alone would try a node behind a firewall once for each shard.
 
@@ -71,6 +73,17 @@ alone, and left 8 of 32 shards on a node that could carry 20. Once it keeps up, 
 **It overshoots.** The node kept 2 of 32 shards in the simulator, and 2 of 128 with processes, because it works off its backlog more slowly than its shards
 leave. That errs towards redundancy. The limit is in the leader's memory, so a new leader returns the shards, and relieves the node again.
 
+**On 18 separate machines it misfired.** Imports take whatever a quorum gives, so the third replicas stay behind, there all in one zone. That is a third of the nodes, and
+the limit for a general overload was "over a third". Four of the zone's six nodes were relieved, and the other two ended with 116 shards instead of 85, and 1.3 of 24 GiB free.
+
+| Change | Effect in the planner's model |
+|---|---|
+| A general overload is over a quarter of a zone or of the cluster. Nodes count that have been behind for 5 s, or have been relieved. | No move with two to six slow nodes in a zone of six. Relief adds at most a third to the others' load in a zone of four or more. |
+| A target must keep a third of its disk free | It needs the stored bytes in a node's status. It does not foresee growth. |
+| The shards return in four steps, one in each `failure_timeout`, instead of after an hour. Only the step to the load at which the node lagged waits longer, eight times after each lag. | After a passing lag, all are back within 150 s. A node that can carry 20 of 32 has 19 on average over four hours, and more than 20 for 267 s. |
+
+A longer interval for every step was tried first. After two lags a node then needed hours to get its shards back.
+
 The rules for progress and lag were written against the planner's model first, and met the simulated data plane a few minutes after they had landed.
 
 ## Maps as differences
@@ -85,7 +98,7 @@ has over 70 KB, and went to every peer and every owner of a changed shard.
 | **The difference from the sender's map of two to three seconds ago** | Chosen. It applies to any map since then, because a shard's epoch only rises. After three moves it has under 100 bytes. |
 
 The list of nodes can change and change back, so an omitted list travels as its checksum. If over half of the shards have changed, the whole map is
-sent, so the busiest seconds of a doubling gain least. Raft's log and the WAL still store whole maps, and checking a map still visits every shard.
+sent, so the busiest seconds of a doubling gain least. Raft's entries are differences too. Checking a map still visits every shard.
 
 ## Doubling with processes
 
@@ -101,6 +114,12 @@ latency. `21b5ca2` has the map differences, and also credits and a new start of 
 | 15 nodes and 15 more on four cores, 2,000 commits/s | `2438dcc` | 34 and 31 s | 184 and 179 ms |
 | | `21b5ca2` | 22 s | 136 ms |
 
-**The goal of 30 s for 100 nodes is missed.** They use 4.7 of their eight cores without any move, and 6.3 while moving. In the second run at `2438dcc`, hardly a shard had
-moved after the first 15 s. Each node connects to every other then, and TLS handshakes are the largest symbol in the profile of the smaller case. Linking only
-the peers of a node's shards is the next step.
+They used 4.7 of their eight cores without any move, and 6.3 while moving. TLS handshakes were a third of the profile, for two reasons.
+
+- Each node linked to every other. It now links to the nodes of its shards, and to up to four others while fewer than two of those are connected.
+- `rustls` with `ring` prefers P-384 for the key exchange, which took about 25% of all samples beside 4% for the P-256 signatures. It is now X25519.
+
+The leader also polled every node after each map, and now polls those whose shards have changed.
+
+A scrape of the metrics polled every node on its links, and now asks the leader, which polls once for all scrapes that wait. The first version sent the
+leader's last result with each poll. It was a second old, so the metrics could contradict a `status` that had just returned, and a test failed.

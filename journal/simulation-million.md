@@ -203,7 +203,7 @@ They failed at `fcdbd0b`. Later changes of timing gave those numbers other cours
 | Seed | Cause | Fix | Test |
 |---|---|---|---|
 | 891617 | A disk used one incarnation for two processes. Its peers knew the first, and had restarted since. With no process in common, it counted as a disk of another history. | Histories have tokens, and nonces decide none. | `an_intact_disk_whose_peers_know_another_process_with_its_number_recovers`, which was an expected failure, and `repeated_crashes_during_starts_need_no_operator` |
-| 954153 | The same, for an old disk whose unannounced number an emptied one had taken | The same | `damaged_disk_beside_intact_members_needs_no_operator` |
+| 954153 | The same, for an old disk whose unannounced number an emptied one had taken | The same | `damaged_disk_beside_intact_members_needs_no_operator`, which fails at `fcdbd0b` with the conditions of the seed |
 | 638517 | A scrub read a damaged segment of a retired log. The node deleted and forgot that log, and joined the shard again. The new log had copy number 0 again, so the late result marked it as damaged. | A scrub's result counts only while the catalog has one of the layers that it read. | `node_that_has_left_a_shard_reports_no_damage_of_its_old_log`, which fails without the fix |
 
 The first guess for 638517, that the audit was wrong, was itself wrong. The other seeds that tests had pinned were replaced in the same way, since a seed

@@ -1,5 +1,6 @@
 //! The work of the leader: it polls the nodes, commits the planner's maps and distributes them.
 
+use std::cell::LazyCell;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
@@ -13,7 +14,7 @@ use pagegate_protocol::{ClusterMap, NodeId, RecentMaps};
 use tokio::task::JoinError;
 use tokio::time::{Instant, MissedTickBehavior, timeout};
 
-use crate::message::{LeaderStatus, Message};
+use crate::message::{LeaderStatus, MapUpdate, Message};
 use crate::planner::{self, POLL_INTERVAL, Plan, Planner};
 use crate::raft::{Membership, Proposal, Raft};
 use crate::{Controller, voters};
@@ -63,7 +64,7 @@ pub async fn commit_map(raft: &Raft, base: &ClusterMap, next: ClusterMap) -> Res
     }
     // Nodes would refuse this map and every later one.
     base.check_successor(&next).map_err(|error| format!("the next map is invalid: {error}"))?;
-    let proposal = Proposal { base_version: base.version, map: Arc::new(next) };
+    let proposal = Proposal::from_maps(base, &next);
     match timeout(CHANGE_TIMEOUT, raft.client_write(proposal)).await {
         Ok(Ok(response)) if response.data => Ok(()),
         Ok(Ok(_)) => Err(format!("map version {} was replaced meanwhile", base.version)),
@@ -147,39 +148,41 @@ impl<'a> Leader<'a> {
         }
     }
 
-    /// Polls every node once in each `POLL_INTERVAL` and after each change of the map.
+    /// Polls every node once in each `POLL_INTERVAL`, and in between those that a change concerns.
     fn start_polls(&mut self) {
         let map = self.controller.storage.expect_state().machine.map.clone();
         let previous_map = std::mem::replace(&mut self.previous_map, map.clone());
-        let mut ids = BTreeSet::new();
-        if map.version != previous_map.version || is_due(self.last_round) {
+        let is_round_due = is_due(self.last_round);
+        if is_round_due {
             self.last_round = Some(Instant::now());
+        }
+        let mut ids = BTreeSet::new();
+        if is_round_due || !has_only_moves(&previous_map, &map) {
             self.controller.peers.add_addresses(&map);
             ids.extend(map.nodes.iter().chain(&previous_map.nodes).map(|node| node.id));
         } else {
             let joining = map.shards.iter().filter_map(|config| Some(config.replacement?.joining));
             ids.extend(joining.filter(|id| self.planner.observations.get_status(*id).is_some()));
+            let pairs = previous_map.shards.iter().zip(&map.shards).filter(|(old, new)| old != new);
+            ids.extend(pairs.flat_map(|(old, new)| old.iter_nodes().chain(new.iter_nodes())));
         }
         ids.retain(|id| self.polled_ids.insert(*id));
         self.recent_maps.record_map(&map, self.start_time.elapsed());
-        let difference = self.recent_maps.build_difference(&map);
+        let difference = LazyCell::new(|| self.recent_maps.build_difference(&map));
         for id in ids {
             let version = self.planner.observations.get_status(id).map(|status| status.map_version);
-            let new_map = (version < Some(map.version)).then(|| map.clone());
-            let message = match &difference {
-                Some(difference)
-                    if new_map.is_some() && version >= Some(difference.base_version) =>
-                {
-                    Message::PollWithDifference(difference.clone())
-                }
-                _ => Message::Poll(new_map.clone()),
+            let update = match version >= Some(map.version) {
+                true => MapUpdate::None,
+                false => (difference.clone())
+                    .filter(|difference| version >= Some(difference.base_version))
+                    .map_or_else(|| MapUpdate::Whole(map.clone()), MapUpdate::Difference),
             };
             let controller = self.controller;
             let poll = async move {
                 if id == controller.setup.own_id {
-                    return (id, Some(controller.answer_poll(new_map)));
+                    return (id, Some(controller.answer_poll(update)));
                 }
-                (id, controller.peers.call(id, &message).await.ok())
+                (id, controller.peers.call(id, &Message::Poll(update)).await.ok())
             };
             self.polls.push(poll.boxed());
         }
@@ -317,4 +320,11 @@ impl<'a> Leader<'a> {
 
 fn is_due(last_time: Option<Instant>) -> bool {
     last_time.is_none_or(|time| time.elapsed() >= POLL_INTERVAL)
+}
+
+/// Returns whether `map` differs from `previous` only in its shards' configurations.
+fn has_only_moves(previous: &ClusterMap, map: &ClusterMap) -> bool {
+    previous.version == map.version
+        || (&previous.nodes, &previous.draining_nodes, &previous.access)
+            == (&map.nodes, &map.draining_nodes, &map.access)
 }

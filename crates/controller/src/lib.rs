@@ -7,6 +7,7 @@
 
 mod connections;
 mod founding;
+mod health;
 mod leader;
 mod member;
 mod member_recovery;

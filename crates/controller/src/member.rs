@@ -12,8 +12,11 @@ use tokio::sync::{Notify, mpsc, oneshot};
 use tokio::time::sleep;
 
 use crate::connections::{ConnectionPool, Transport};
+use crate::health::HealthMonitor;
 use crate::member_recovery::{Recovered, Recovery};
-use crate::message::{ControllerStatus, LeaderStatus, Message, OperatorRequest, Phase, Refusal};
+use crate::message::{
+    ControllerStatus, LeaderStatus, MapUpdate, Message, OperatorRequest, Phase, Refusal,
+};
 use crate::peers::Peers;
 use crate::processes::Processes;
 use crate::raft::file::{FormatError, StateFile};
@@ -46,6 +49,7 @@ pub struct Controller {
     pub(crate) peers: Arc<Peers>,
     pub(crate) storage: Storage,
     pub(crate) leader_status: Mutex<Option<LeaderStatus>>,
+    pub(crate) health: HealthMonitor,
     /// Queues an operator's change behind the planner's, which would otherwise keep replacing it.
     pub(crate) proposal_lock: tokio::sync::Mutex<()>,
     pub(crate) phase: Mutex<Phase>,
@@ -95,6 +99,7 @@ impl Controller {
             storage: Storage::new(node.clone(), file.unwrap_or_default()),
             node,
             leader_status: Mutex::default(),
+            health: HealthMonitor::default(),
             proposal_lock: tokio::sync::Mutex::default(),
             phase: Mutex::new(Phase::Inactive),
             recovery: Recovery::default(),
@@ -304,11 +309,15 @@ impl Controller {
             }
             Message::GetProcessNonce => Ok(codec::encode(&self.setup.process_nonce)),
             Message::Activate => activate().map(|_| Vec::new()),
-            Message::Poll(map) => Ok(codec::encode(&self.answer_poll(map))),
-            Message::PollWithDifference(difference) => {
-                let map = difference.apply_to(&self.node.get_map()).map(Arc::new);
-                Ok(codec::encode(&self.answer_poll(map)))
+            Message::Poll(update) => {
+                self.health.record_leader(peer);
+                Ok(codec::encode(&self.answer_poll(update)))
             }
+            Message::GetStatus => Ok(codec::encode(&self.node.get_status())),
+            Message::GetHealth if self.is_leader() => {
+                Ok(codec::encode(&self.poll_cluster_health().await))
+            }
+            Message::GetHealth => Err(Refusal::Unavailable("it does not lead".to_owned())),
         }
     }
 
@@ -326,7 +335,12 @@ impl Controller {
         result.map_err(|error| Refusal::Unavailable(error.to_string()))
     }
 
-    pub(crate) fn answer_poll(&self, map: Option<Arc<ClusterMap>>) -> NodeStatus {
+    pub(crate) fn answer_poll(&self, update: MapUpdate) -> NodeStatus {
+        let map = match update {
+            MapUpdate::None => None,
+            MapUpdate::Difference(it) => it.apply_to(&self.node.get_map()).map(Arc::new),
+            MapUpdate::Whole(map) => Some(map),
+        };
         map.into_iter().for_each(|map| self.node.install_map(map));
         self.peers.add_addresses(&self.node.get_map());
         self.node.get_status()

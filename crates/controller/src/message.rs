@@ -24,10 +24,21 @@ pub(crate) enum Message {
     GetProcessNonce,
     /// From the leader to a future voter, which starts its recovery. Succeeds once that is over.
     Activate,
-    /// From the leader, with its map if the node lacks it. The response is a `NodeStatus`.
-    Poll(Option<Arc<ClusterMap>>),
-    /// The same, for a node that has reported a recent map.
-    PollWithDifference(Arc<MapDifference>),
+    /// From the leader. The response is a `NodeStatus`.
+    Poll(MapUpdate),
+    /// The same, from any node.
+    GetStatus,
+    /// To the leader. The response is a `HealthSummary`.
+    GetHealth,
+}
+
+/// What a polled node lacks of the leader's map.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) enum MapUpdate {
+    None,
+    /// For a node that has reported a recent map.
+    Difference(Arc<MapDifference>),
+    Whole(Arc<ClusterMap>),
 }
 
 /// A request from an operator. All but `GetStatus` need the admin credential. All are idempotent.

@@ -8,7 +8,7 @@ use pagegate_transport::config::validate_address;
 
 use crate::Controller;
 use crate::leader::{CHANGE_TIMEOUT, commit_map};
-use crate::message::Refusal;
+use crate::message::{Message, Refusal};
 use crate::planner::{Health, check_removal};
 
 /// Returns the node at `address`, which is added unless an earlier request did so.
@@ -62,19 +62,26 @@ pub async fn set_draining(
     .await
 }
 
-/// Returns the version of a map in which node `id` has `address`.
+/// Returns the version of a map in which node `id` has `address`. Another node may still have it in the
+/// map if node `id` already answers there, as after an exchange of addresses in the files.
 pub async fn set_address(
     controller: &Controller,
     id: NodeId,
     address: &str,
 ) -> Result<u64, Refusal> {
+    let peers = &controller.peers;
+    let is_in_use = peers.get_info(id).is_ok_and(|info| info.address == address)
+        && controller.node.get_map().get_node(id).is_some_and(|info| info.address != address)
+        && peers.call::<u64>(id, &Message::GetProcessNonce).await.is_ok();
     update_map(controller, |map, _| {
         validate_address(address)?;
-        match map.nodes.iter().find(|node| node.address == address) {
-            Some(node) if node.id == id => {}
-            Some(node) => return Err(format!("node {} already has address {address:?}", node.id)),
-            None => map.set_address(id, address.to_owned()).map_err(|error| error.to_string())?,
+        let mut holders = map.nodes.iter().filter(|node| node.address == address);
+        if holders.clone().any(|node| node.id == id) {
+            return Ok(map.version);
+        } else if let Some(node) = holders.next().filter(|_| !is_in_use) {
+            return Err(format!("node {} already has address {address:?}", node.id));
         }
+        map.set_address(id, address.to_owned()).map_err(|error| error.to_string())?;
         Ok(map.version)
     })
     .await

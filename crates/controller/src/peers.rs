@@ -78,7 +78,7 @@ impl Peers {
         decode_response(&result?)
     }
 
-    fn get_info(&self, peer: NodeId) -> io::Result<NodeInfo> {
+    pub fn get_info(&self, peer: NodeId) -> io::Result<NodeInfo> {
         let Addresses { overrides, known } = &*self.addresses.lock();
         let info = overrides.iter().find(|info| info.id == peer);
         let info = info.or_else(|| Some(&known.get(&peer)?.1)).cloned();

@@ -15,7 +15,6 @@ use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use futures_util::future::BoxFuture;
-use openraft::EntryPayload;
 use pagegate_protocol::admin::NodeStatus;
 use pagegate_protocol::founding::Founding;
 use pagegate_protocol::{ClusterMap, NodeId, NodeInfo, Role, codec};
@@ -49,7 +48,7 @@ struct History {
     maps: BTreeMap<u64, Arc<ClusterMap>>,
     applied_entries: BTreeMap<u64, (LogId, u64)>,
     /// Every proposal that a log has held, committed or not.
-    proposals: BTreeMap<LogId, Proposal>,
+    proposals: BTreeMap<LogId, (u64, Arc<ClusterMap>)>,
     voter_sets: BTreeSet<Vec<NodeId>>,
     violations: Vec<String>,
 }
@@ -63,9 +62,11 @@ impl History {
 
     fn record_state(&mut self, state: &State) {
         self.record_map(&state.machine.map);
+        let mut machine = state.machine.clone();
         for entry in &state.entries {
-            if let EntryPayload::Normal(proposal) = &entry.payload {
-                self.proposals.insert(entry.log_id, proposal.clone());
+            let base_version = machine.map.version;
+            if machine.apply_entry(entry) {
+                self.proposals.insert(entry.log_id, (base_version, machine.map.clone()));
             }
         }
         self.voter_sets.insert(state.machine.meta.last_membership.voter_ids().collect());
@@ -345,7 +346,7 @@ impl Cluster {
             let base = running.controller.storage.expect_state().machine.map.clone();
             let mut next = ClusterMap { version: base.version + 1, ..ClusterMap::clone(&base) };
             next.nodes[0].address = format!("proposal-{id}:{}", self.draw_number(1..65536));
-            let proposal = Proposal { base_version: base.version, map: next.into() };
+            let proposal = Proposal::from_maps(&base, &next);
             tokio::spawn(async move { raft.client_write(proposal).await.is_ok() });
         }
     }

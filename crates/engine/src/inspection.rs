@@ -1,6 +1,6 @@
 //! Reads a data directory without changing it, so that its previous release still opens it.
 
-use pagegate_protocol::founding::{DirectoryContents, StoredState};
+use pagegate_protocol::founding::{DirectoryContents, StoredState, sample_generations};
 use pagegate_protocol::{ClusterId, MemberState, StoredShard, codec};
 use pagegate_replication::replica::Replica;
 use xxhash_rust::xxh3::xxh3_64;
@@ -64,6 +64,12 @@ fn describe_replica(replica: &Replica, has_lost_state: bool) -> StoredState {
     });
     let (map, records) = (replica.get_map().clone(), Vec::from_iter(replica.iter_shard_records()));
     let nonces = records.iter().map(|(id, record)| (*id, record.nonces)).collect();
+    let sample_shard = |id| {
+        let logs = replica.iter_logs_in(map.get_id_range(id));
+        (id, sample_generations(logs.map(|(_, log)| log.compute_state())))
+    };
+    let ids = records.iter().map(|(id, _)| *id).filter(|_| map.cluster_id.is_none());
+    let generation_samples = ids.map(sample_shard).collect();
     let fingerprint = xxh3_64(&codec::encode(&(&map, records)));
-    StoredState { map, shards: shards.collect(), nonces, fingerprint }
+    StoredState { map, shards: shards.collect(), nonces, generation_samples, fingerprint }
 }

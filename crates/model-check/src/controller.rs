@@ -45,6 +45,7 @@ pub fn build_initial_map() -> ClusterMap {
         cluster_id: None,
         version: 1,
         nodes: (0..FIRST_HOST as u32).map(build_info).collect(),
+        former_addresses: Vec::new(),
         draining_nodes: Default::default(),
         access: Default::default(),
         shards: vec![ShardConfig {

@@ -35,9 +35,7 @@ fn upgrade_passes_exhaustively() {
     assert_passes(Scenario::Upgrade);
 }
 
-/// An expected failure: nothing tells the disks of two foundings of release 0.1.0 apart.
 #[test]
-#[should_panic(expected = "a quorum lacks a confirmed commit")]
 fn upgrade_of_format_1_passes_exhaustively() {
     assert_passes(Scenario::UpgradeOfFormat1);
 }

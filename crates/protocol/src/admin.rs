@@ -235,6 +235,8 @@ pub struct NodeStatus {
     /// The nodes from which a host has recently received no acknowledgement, as it told this node.
     pub nodes_silent_for_hosts: Vec<NodeId>,
     pub free_disk_bytes: u64,
+    /// The size of the layers and tails that the catalog refers to.
+    pub stored_bytes: u64,
     pub disk_written_bytes: u64,
     /// The system calls on the data directory. Reads from the kernel's cache are included.
     pub disk_read_count: u64,

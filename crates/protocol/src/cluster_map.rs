@@ -66,6 +66,8 @@ pub struct ClusterMap {
     pub version: u64,
     /// In the order of their identifiers.
     pub nodes: Vec<NodeInfo>,
+    /// The last few addresses that each node had before, oldest first.
+    pub former_addresses: Vec<(NodeId, String)>,
     /// The nodes that are being emptied for their removal. The others are active.
     pub draining_nodes: BTreeSet<NodeId>,
     pub shards: Vec<ShardConfig>,
@@ -90,8 +92,16 @@ impl ClusterMap {
             ShardConfig::new(0, std::array::from_fn(|slot| nodes[(shard + slot) % nodes.len()].id))
         };
         let shards = (0..shard_count as usize).map(build_config).collect();
-        let (draining_nodes, access) = Default::default();
-        Ok(Self { cluster_id: None, version: 0, nodes, draining_nodes, shards, access })
+        let (former_addresses, draining_nodes, access) = Default::default();
+        Ok(Self {
+            cluster_id: None,
+            version: 0,
+            nodes,
+            former_addresses,
+            draining_nodes,
+            shards,
+            access,
+        })
     }
 
     /// Calls [`Self::build_with_ranges`] with [`DEFAULT_RANGES_PER_NODE`].
@@ -107,14 +117,15 @@ impl ClusterMap {
         shard_count: u32,
         ranges_per_node: NonZeroU32,
     ) -> Result<Self, MapError> {
-        let Self { nodes, draining_nodes, access, .. } = Self::from_seeds(nodes, shard_count)?;
+        let seeds = Self::from_seeds(nodes, shard_count)?;
+        let nodes = &seeds.nodes;
         let zone_count = nodes.iter().map(|node| &node.zone).collect::<BTreeSet<_>>().len();
         if zone_count < REPLICA_COUNT {
             return Err(MapError::TooFewZones(zone_count));
         }
-        let shards = place_shards(&nodes, shard_count, ranges_per_node).into_iter();
+        let shards = place_shards(nodes, shard_count, ranges_per_node).into_iter();
         let shards = shards.map(|members| ShardConfig::new(1, members)).collect();
-        Ok(Self { cluster_id: None, version: 1, shards, nodes, draining_nodes, access })
+        Ok(Self { version: 1, shards, ..seeds })
     }
 
     /// Returns the map for a host, which must not learn the names of other tenants.
@@ -141,10 +152,18 @@ impl ClusterMap {
 
     /// Removes the entries of `configured` whose address is this map's, so that
     /// [`Self::resolve_node`] follows a later change of the map. Version 0 only repeats the file.
+    ///
+    /// A file with such an entry is only outdated where it has a former address, so those go too. In a
+    /// file without one, an operator has changed every address, perhaps back to the former ones.
     pub fn retain_overrides(&self, configured: &mut Vec<NodeInfo>) {
-        configured.retain(|node| {
-            self.version == 0 || self.get_node(node.id).is_none_or(|it| it.address != node.address)
-        });
+        let is_current =
+            |node: &NodeInfo| self.get_node(node.id).is_some_and(|it| it.address == node.address);
+        let is_former = |node: &NodeInfo| {
+            self.former_addresses.iter().any(|(id, it)| *id == node.id && *it == node.address)
+        };
+        if self.version > 0 && configured.iter().any(is_current) {
+            configured.retain(|node| !is_current(node) && !is_former(node));
+        }
     }
 
     pub fn get_shard(&self, database: DatabaseId) -> ShardId {

@@ -20,12 +20,28 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    ClusterId, ClusterMap, MemberState, NodeId, ProcessNonces, ShardConfig, ShardHistory, ShardId,
-    StoredShard,
+    ClusterId, ClusterMap, LogState, MemberState, NodeId, ProcessNonces, ShardConfig, ShardHistory,
+    ShardId, StoredShard,
 };
 
 /// A loss marker below this is of a release that used the same ones in every history.
 const MIN_UNIQUE_LOSS_MARKER: u32 = 1 << 24;
+/// The size of [`sample_generations`].
+const GENERATION_SAMPLE_COUNT: usize = 16;
+
+/// Returns the lowest nonces of the generations that `logs` remember. They are random, so the replicas
+/// of one history share some, and those of two histories none.
+pub fn sample_generations(logs: impl Iterator<Item = LogState>) -> BTreeSet<u64> {
+    let mut nonces = BTreeSet::new();
+    for log in logs.filter(|log| log.head.position.index > 0) {
+        nonces
+            .extend(log.history.iter().map(|it| it.last.nonce).chain([log.head.generation.nonce]));
+        while nonces.len() > GENERATION_SAMPLE_COUNT {
+            nonces.pop_last();
+        }
+    }
+    nonces
+}
 
 /// The map and the shards in a data directory. The map of an earlier release has no cluster id.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -34,6 +50,8 @@ pub struct StoredState {
     pub shards: BTreeMap<ShardId, StoredShard>,
     /// For each shard, the last process that this disk knows of each slot of `map`. 0 means none.
     pub nonces: BTreeMap<ShardId, ProcessNonces>,
+    /// For each shard, [`sample_generations`]. It is empty once the map has a cluster id.
+    pub generation_samples: BTreeMap<ShardId, BTreeSet<u64>>,
     /// A checksum of the map and the shard records, which any start of an earlier release changes
     /// before it votes.
     pub fingerprint: u64,
@@ -233,6 +251,12 @@ pub enum FoundingError {
          accept-loss` first"
     )]
     NoCopies(ShardId),
+    #[error(
+        "nothing shows that the data of node {node} in shard {shard} is of the same cluster as that \
+         of the other members; mount only current disks, and run the previous release on them until \
+         `pagegate cluster wait-ready` returns"
+    )]
+    UnprovenDisk { node: NodeId, shard: ShardId },
 }
 
 /// The first map of a cluster id, without that id.
@@ -280,6 +304,9 @@ impl FoundingPlan {
                     || old_id.is_none() && has_records_of_other_history(id, &disks, &map)
             };
             let Some((&id, _)) = disks.iter().find(|(id, disk)| is_foreign(**id, disk)) else {
+                if old_id.is_none() {
+                    require_related_disks(&disks, &map)?;
+                }
                 return Ok(Self { map, holders: disks.into_keys().collect(), excluded });
             };
             disks.remove(&id);
@@ -359,4 +386,28 @@ fn has_records_of_other_history(
                     || config.history.number < MIN_UNIQUE_LOSS_MARKER && is_unknown())
         })
     })
+}
+
+/// Release 0.1.0 stored neither markers nor nonces. Such a member with records must share a generation
+/// with another. If it does not, nothing tells which of them is the current one, so none is excluded.
+fn require_related_disks(
+    disks: &BTreeMap<NodeId, &StoredState>,
+    map: &ClusterMap,
+) -> Result<(), FoundingError> {
+    let configs = map.iter_shards().zip(&map.shards);
+    for (shard, config) in configs.filter(|(_, it)| it.history.number < MIN_UNIQUE_LOSS_MARKER) {
+        let find_sample = |id: &NodeId| disks.get(id)?.generation_samples.get(&shard);
+        for node in config.members {
+            let Some(sample) = find_sample(&node).filter(|it| !it.is_empty()) else { continue };
+            let nonce = disks[&node].get_nonce(shard, node);
+            let is_related = |peer: &NodeId| {
+                disks.get(peer).is_some_and(|it| nonce != 0 && it.get_nonce(shard, node) == nonce)
+                    || find_sample(peer).is_some_and(|other| !other.is_disjoint(sample))
+            };
+            if !config.members.iter().filter(|peer| **peer != node).any(is_related) {
+                return Err(FoundingError::UnprovenDisk { node, shard });
+            }
+        }
+    }
+    Ok(())
 }

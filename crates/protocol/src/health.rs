@@ -6,6 +6,8 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
+use serde::{Deserialize, Serialize};
+
 use crate::admin::{NodeStatus, ShardCondition};
 use crate::{ClusterMap, NodeId, REPLICA_COUNT, ShardId};
 
@@ -34,7 +36,36 @@ pub struct ClusterHealth {
     pub silent_nodes: BTreeMap<NodeId, String>,
 }
 
+/// The figures of a [`ClusterHealth`], which the controller's leader computes once for all nodes.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct HealthSummary {
+    pub under_replicated_shard_count: u32,
+    pub unavailable_shard_count: u32,
+    pub silent_node_count: u32,
+    pub is_ready: bool,
+}
+
 impl ClusterHealth {
+    pub fn summarize(&self) -> HealthSummary {
+        HealthSummary {
+            under_replicated_shard_count: self.under_replicated_shard_count as u32,
+            unavailable_shard_count: self.unavailable_shards.len() as u32,
+            silent_node_count: self.silent_nodes.len() as u32,
+            is_ready: self.not_ready_reason.is_none(),
+        }
+    }
+
+    /// As [`Self::from_statuses`], for node `own_id`, which does not know the other nodes' maps.
+    pub fn from_polls(map: &ClusterMap, statuses: &NodeStatuses, own_id: NodeId) -> Self {
+        let mut health =
+            Self::from_statuses(map, statuses, |_, it, _| map.version > 0 && it.map_version > 0);
+        // Across a partition, each side takes the other for stopped. The smaller one reports itself.
+        if 2 * statuses.values().filter(|status| status.is_err()).count() >= statuses.len() {
+            health.silent_nodes.insert(own_id, "it reaches no majority of the nodes".to_owned());
+        }
+        health
+    }
+
     /// Only the statuses of the shards' nodes matter, so a node without shards may be down.
     /// `is_aware` tells whether a node's own map has it in a shard: after it returns with an old
     /// disk, it reports no condition for a shard that it does not know.

@@ -8,6 +8,9 @@ use crate::{
     ShardHistory, ShardId,
 };
 
+/// The former addresses that the map keeps of each node.
+const MAX_FORMER_ADDRESS_COUNT: usize = 4;
+
 impl ClusterMap {
     pub fn add_node(&mut self, node: NodeInfo) -> Result<(), MapError> {
         let Err(index) = self.nodes.binary_search_by_key(&node.id, |known| known.id) else {
@@ -20,7 +23,16 @@ impl ClusterMap {
 
     pub fn set_address(&mut self, id: NodeId, address: String) -> Result<(), MapError> {
         let node = self.nodes.iter_mut().find(|node| node.id == id);
-        node.ok_or(MapError::UnknownNode(id))?.address = address;
+        let node = node.ok_or(MapError::UnknownNode(id))?;
+        let former = &mut self.former_addresses;
+        // The other nodes may be returning too, and be reachable only by the files until their turn.
+        if former.contains(&(id, address.clone())) {
+            former.clear();
+        }
+        former.push((id, std::mem::replace(&mut node.address, address)));
+        if former.iter().filter(|entry| entry.0 == id).count() > MAX_FORMER_ADDRESS_COUNT {
+            former.remove(former.iter().position(|entry| entry.0 == id).expect("counted above"));
+        }
         self.version += 1;
         Ok(())
     }
@@ -43,6 +55,7 @@ impl ClusterMap {
             return Err(MapError::AlreadyMember { shard, node });
         }
         self.nodes.retain(|known| known.id != node);
+        self.former_addresses.retain(|(id, _)| *id != node);
         self.draining_nodes.remove(&node);
         self.version += 1;
         Ok(())

@@ -31,15 +31,14 @@ pub struct MapDifference {
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 enum NodeList {
-    Changed(Vec<NodeInfo>),
+    /// With the former addresses.
+    Changed(Vec<NodeInfo>, Vec<(NodeId, String)>),
     /// A map between the two may still have another list, as when an address was changed twice.
-    Unchanged {
-        checksum: u64,
-    },
+    Unchanged { checksum: u64 },
 }
 
 fn compute_node_checksum(map: &ClusterMap) -> u64 {
-    xxh3_64(&codec::encode(&map.nodes))
+    xxh3_64(&codec::encode(&(&map.nodes, &map.former_addresses)))
 }
 
 impl MapDifference {
@@ -50,9 +49,9 @@ impl MapDifference {
             cluster_id: map.cluster_id,
             base_version: base.version,
             version: map.version,
-            nodes: match base.nodes == map.nodes {
+            nodes: match base.nodes == map.nodes && base.former_addresses == map.former_addresses {
                 true => NodeList::Unchanged { checksum: compute_node_checksum(map) },
-                false => NodeList::Changed(map.nodes.clone()),
+                false => NodeList::Changed(map.nodes.clone(), map.former_addresses.clone()),
             },
             draining_nodes: map.draining_nodes.clone(),
             shards: configs.filter(|(shard, config)| base.get_config(*shard) != config).collect(),
@@ -76,10 +75,10 @@ impl MapDifference {
         {
             return None;
         }
-        let nodes = match &self.nodes {
-            NodeList::Changed(nodes) => nodes,
+        let (nodes, former_addresses) = match &self.nodes {
+            NodeList::Changed(nodes, former_addresses) => (nodes, former_addresses),
             NodeList::Unchanged { checksum } if *checksum == compute_node_checksum(map) => {
-                &map.nodes
+                (&map.nodes, &map.former_addresses)
             }
             NodeList::Unchanged { .. } => return None,
         };
@@ -91,6 +90,7 @@ impl MapDifference {
             cluster_id: self.cluster_id,
             version: self.version,
             nodes: nodes.clone(),
+            former_addresses: former_addresses.clone(),
             draining_nodes: self.draining_nodes.clone(),
             shards,
             access: self.access.as_ref().unwrap_or(&map.access).clone(),

@@ -16,8 +16,9 @@ const MAX_ELEMENT_COUNT: usize = 5;
 
 impl Serialize for ClusterMap {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        let Self { cluster_id, version, nodes, draining_nodes, shards, access } = self;
-        (version, NO_NODES, (cluster_id, nodes, access), draining_nodes, shards)
+        let Self { cluster_id, version, nodes, former_addresses, draining_nodes, shards, access } =
+            self;
+        (version, NO_NODES, (cluster_id, nodes, former_addresses, access), draining_nodes, shards)
             .serialize(serializer)
     }
 }
@@ -44,13 +45,21 @@ impl<'de> Visitor<'de> for MapVisitor {
     fn visit_seq<A: SeqAccess<'de>>(self, mut input: A) -> Result<ClusterMap, A::Error> {
         let version: u64 = read_element(&mut input)?;
         let format_2_nodes: Vec<NodeInfo> = read_element(&mut input)?;
-        let (cluster_id, nodes, access): (Option<ClusterId>, _, _) = match format_2_nodes.is_empty()
-        {
-            true => read_element(&mut input)?,
-            false => (None, format_2_nodes, Default::default()),
-        };
+        let (cluster_id, nodes, former_addresses, access): (Option<ClusterId>, _, _, _) =
+            match format_2_nodes.is_empty() {
+                true => read_element(&mut input)?,
+                false => (None, format_2_nodes, Vec::new(), Default::default()),
+            };
         let draining_nodes: BTreeSet<NodeId> = read_element(&mut input)?;
         let shards: Vec<ShardConfig> = read_element(&mut input)?;
-        Ok(ClusterMap { cluster_id, version, nodes, draining_nodes, shards, access })
+        Ok(ClusterMap {
+            cluster_id,
+            version,
+            nodes,
+            former_addresses,
+            draining_nodes,
+            shards,
+            access,
+        })
     }
 }

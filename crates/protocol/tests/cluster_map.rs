@@ -149,3 +149,25 @@ fn incarnations_follow_their_nodes_and_restart_at_a_rejoin() {
     let expected = Incarnations { config_epoch: 7, slots: [5, 0, 7, 0] };
     assert_eq!(known.convert(&learner, map.get_config(shard)), expected);
 }
+
+#[test]
+fn a_former_address_in_a_file_counts_only_if_every_address_differs() {
+    let describe = |id, host: &str| NodeInfo {
+        id: NodeId(id),
+        address: format!("{host}:{id}"),
+        zone: id.to_string(),
+    };
+    let list_overrides = |map: &ClusterMap, hosts: [&str; 3]| {
+        let mut nodes: Vec<_> = (0..).zip(hosts).map(|(id, host)| describe(id, host)).collect();
+        map.retain_overrides(&mut nodes);
+        nodes.iter().map(|node| node.id.0).collect::<Vec<_>>()
+    };
+    let mut map = ClusterMap::build((0..3).map(|id| describe(id, "a")).collect(), 1).unwrap();
+    (0..3).for_each(|id| map.set_address(NodeId(id), format!("b:{id}")).unwrap());
+    assert_eq!(list_overrides(&map, ["b", "a", "proxy"]), [2]);
+    assert_eq!(list_overrides(&map, ["a", "a", "a"]), [0, 1, 2]);
+    map.set_address(NodeId(0), "a:0".to_owned()).unwrap();
+    assert_eq!(list_overrides(&map, ["a", "a", "a"]), [1, 2]);
+    (0..9).for_each(|port| map.set_address(NodeId(0), format!("c:{port}")).unwrap());
+    assert_eq!(map.former_addresses.len(), 4);
+}

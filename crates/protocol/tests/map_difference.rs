@@ -25,6 +25,10 @@ fn change_map(map: &mut ClusterMap, (kind, shard, node): (u8, u32, u32)) {
     };
 }
 
+fn has_equal_nodes(left: &ClusterMap, right: &ClusterMap) -> bool {
+    left.nodes == right.nodes && left.former_addresses == right.former_addresses
+}
+
 proptest! {
     #![proptest_config(ProptestConfig {
         rng_seed: prop::test_runner::RngSeed::Fixed(1),
@@ -47,7 +51,7 @@ proptest! {
                 let difference = MapDifference::from_maps(base, map);
                 for own in &history {
                     let is_base = (base.version..map.version).contains(&own.version)
-                        && (base.nodes != map.nodes || own.nodes == map.nodes);
+                        && (!has_equal_nodes(base, map) || has_equal_nodes(own, map));
                     prop_assert_eq!(difference.apply_to(own), is_base.then(|| map.clone()));
                 }
             }

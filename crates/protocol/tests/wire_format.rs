@@ -68,6 +68,7 @@ fn build_map() -> Arc<ClusterMap> {
     access.add_credential(&identity).unwrap();
     access.revoke_credential(&identity.id, 41).unwrap();
     Arc::new(ClusterMap {
+        former_addresses: vec![(NodeId(1), "old:1".to_owned())],
         access: Arc::new(access),
         cluster_id: Some(CLUSTER_ID),
         version: 17,
@@ -224,6 +225,7 @@ fn build_status() -> NodeStatus {
         damage_count: 12,
         disk_error: Some("error".into()),
         free_disk_bytes: 13,
+        stored_bytes: 21,
         disk_written_bytes: 14,
         wire_bytes: 15,
         cpu_time_us: 16,
@@ -236,6 +238,7 @@ fn build_standby_report() -> StandbyReport {
         map: build_map(),
         shards: [(ShardId(1), STORED_SHARD)].into(),
         nonces: [(ShardId(1), [4, 5, 6, 7])].into(),
+        generation_samples: [(ShardId(1), [8, 9].into())].into(),
         fingerprint: 2,
     };
     let (reason, contents) = (StandbyReason::AwaitsUpgrade, DirectoryContents::Stored(stored));

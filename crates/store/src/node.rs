@@ -381,6 +381,7 @@ impl Node {
             damage_count: self.engine.damage_count,
             disk_error: self.wal_error.clone().or(self.engine.get_disk_error()).or(disk_low),
             free_disk_bytes: self.free_disk_bytes,
+            stored_bytes: self.engine.count_stored_bytes(),
             ..NodeStatus::default()
         }
     }

@@ -36,30 +36,33 @@ pub async fn fetch_status(
     let describe = |reason: String| format!("node {} at {}: {reason}", node.id, node.address);
     connector.resolve_node(node).await.map_err(|error| error.to_string())?;
     let call = async {
-        let mut client = RpcClient::connect(connector, node).await.map_err(|e| e.to_string())?;
-        let request_status = async move || client.call_admin(AdminRequest::GetStatus).await;
+        let client = RpcClient::connect(connector, node).await.map_err(|e| e.to_string())?;
+        let client = &tokio::sync::Mutex::new(client);
+        let request_status = move || async move {
+            extract_status(client.lock().await.call_admin(AdminRequest::GetStatus).await?)
+        };
         request_confirmed_status(request_status).await.map_err(|error| describe(error.to_string()))
     };
     let result = tokio::time::timeout(timeout, call).await;
     result.unwrap_or_else(|_| Err(describe(format!("no reply within {timeout:?}"))))
 }
 
-/// Returns the status of the node that `request_status` sends a `GetStatus` to.
+/// Returns the status of the node that `request_status` asks.
 ///
 /// When a database moves, its new owner's first record can overtake the last one of the old owner, and
 /// the replica catches up for a round trip. That condition is reported only if a second status has it.
-pub async fn request_confirmed_status(
-    mut request_status: impl AsyncFnMut() -> io::Result<AdminReply>,
-) -> io::Result<NodeStatus> {
+pub async fn request_confirmed_status<Error, Call: Future<Output = Result<NodeStatus, Error>>>(
+    request_status: impl Fn() -> Call,
+) -> Result<NodeStatus, Error> {
     let is_catching_up = |condition: &_| {
         matches!(condition, ShardCondition::CatchingUp(_) | ShardCondition::Syncing)
     };
-    let first = extract_status(request_status().await?)?;
+    let first = request_status().await?;
     if !first.incomplete_shards.iter().any(|(_, condition)| is_catching_up(condition)) {
         return Ok(first);
     }
     tokio::time::sleep(CONFIRMATION_DELAY).await;
-    let mut second = extract_status(request_status().await?)?;
+    let mut second = request_status().await?;
     if second.map_version == first.map_version {
         second.incomplete_shards.retain(|(shard, condition)| {
             !is_catching_up(condition) || first.find_condition(*shard).is_some()

@@ -44,11 +44,14 @@ pub(crate) fn build_client_verifier(
         .map_err(|error| rustls::Error::General(error.to_string()))
 }
 
-/// Offers only AES-128-GCM, the cheapest TLS 1.3 cipher on a CPU with AES instructions.
+/// Offers only AES-128-GCM, the cheapest TLS 1.3 cipher on a CPU with AES instructions. The key
+/// exchange prefers X25519: the provider's first choice, P-384, costs several times the whole rest of a
+/// handshake.
 #[allow(deprecated, reason = "ring lacks post-quantum key exchange; see journal/transport.md")]
 fn build_provider() -> Arc<CryptoProvider> {
     let cipher_suites = vec![ring::cipher_suite::TLS13_AES_128_GCM_SHA256];
-    Arc::new(CryptoProvider { cipher_suites, ..ring::default_provider() })
+    let kx_groups = vec![ring::kx_group::X25519, ring::kx_group::SECP256R1];
+    Arc::new(CryptoProvider { cipher_suites, kx_groups, ..ring::default_provider() })
 }
 
 fn build_root_store(credential: &Credential) -> Result<Arc<RootCertStore>, rustls::Error> {

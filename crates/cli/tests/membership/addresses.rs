@@ -143,13 +143,12 @@ async fn an_idle_host_follows_the_moves_of_every_node() {
     ledger.commit_durably(1).await;
 }
 
-/// An expected failure: the address in the file overrides the map's, however old it is.
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-#[should_panic(expected = "the node with an old file does not reach the moved node")]
 async fn a_node_that_starts_with_an_old_file_reaches_a_moved_node() {
     let mut cluster = start_cluster(3).await;
     let path = cluster.get_node_config_path(0);
     let old_text = std::fs::read_to_string(&path).unwrap();
+    let old_host_config = pagegate::HostConfig::from_file(cluster.get_config_path()).unwrap();
     let address = choose_address(&cluster, 1).await;
     cluster.kill_node(1).unwrap();
     build_set_address(&cluster, 1, &address).expect_success().await;
@@ -161,6 +160,10 @@ async fn a_node_that_starts_with_an_old_file_reaches_a_moved_node() {
     cluster.start_node(0).unwrap();
     let result = cluster.build_command(&["cluster", "wait-ready", "--timeout", "10s"]).run().await;
     assert!(result.status.success(), "the node with an old file does not reach the moved node");
+
+    let host = pagegate::Host::connect(old_host_config).await.unwrap();
+    cluster.kill_node(2).unwrap();
+    Ledger::create(&host, "room").await.commit_durably(1).await;
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
@@ -226,9 +229,7 @@ async fn host_without_a_database_follows_the_replacement_of_every_node() {
     Ledger::create(&host, "room").await.commit_durably(1).await;
 }
 
-/// An expected failure: the map can change only one address at a time, and lists none twice.
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-#[should_panic(expected = "node 1 already has address")]
 async fn set_address_accepts_addresses_that_the_nodes_have_exchanged() {
     let mut cluster = start_cluster(3).await;
     let [first, second] = [0, 1].map(|index| format!("\"{}\"", get_address(&cluster, index)));
@@ -241,5 +242,11 @@ async fn set_address_accepts_addresses_that_the_nodes_have_exchanged() {
     }
     (0..3).for_each(|index| cluster.start_node(index).unwrap());
     cluster.build_command(&["cluster", "wait-ready"]).expect_success().await;
-    build_set_address(&cluster, 0, &get_address(&cluster, 0)).expect_success().await;
+    for index in [0, 1] {
+        build_set_address(&cluster, index, &get_address(&cluster, index)).expect_success().await;
+        cluster.build_command(&["cluster", "wait-ready"]).expect_success().await;
+    }
+    cluster.get_admin().get_cluster_status().await;
+    let nodes = ClusterConfig::from_file(cluster.get_config_path()).unwrap().nodes;
+    assert_eq!(cluster.get_admin().get_map().nodes, nodes);
 }

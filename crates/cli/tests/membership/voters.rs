@@ -6,6 +6,8 @@ use std::path::Path;
 use pagegate_controller::message::WaitReason;
 
 use super::addresses::{build_set_address, choose_address};
+use pagegate_protocol::ShardId;
+
 use super::*;
 
 pub fn copy_directory(source: &Path, target: &Path) {
@@ -37,7 +39,11 @@ async fn commits_opens_moves_and_restarts_go_on_without_a_quorum_of_voters() {
     }
     let status =
         wait_for_status(&cluster, "no node leads", |status| status.controller.is_none()).await;
-    assert_eq!(status.under_replicated_shards, 0);
+    let is_complete = |shard| status.count_complete_replicas(ShardId(shard as u32)) == 3;
+    assert!((0..status.shard_count).all(is_complete), "{status}");
+    // A host's report that a restarted node was silent holds for 3 s.
+    wait_for_status(&cluster, "no report remains", |status| status.under_replicated_shards == 0)
+        .await;
 
     load.expect_progress().await;
     let mut ledger = Ledger::create(&cluster.connect_host().await, "moved").await;

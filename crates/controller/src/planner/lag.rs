@@ -2,8 +2,11 @@
 //!
 //! Such a member answers every poll, but a quorum that needs it would wait for its copies. A node
 //! that catches up on a large backlog differs from it in that its remaining work falls.
+//!
+//! Once it keeps up with fewer shards, it gets the others back in steps. After each further
+//! lag it waits longer before the step to the load at which it lagged, so it settles near its capacity.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use pagegate_protocol::admin::{NodeStatus, ShardCondition};
@@ -14,8 +17,15 @@ use pagegate_protocol::{ClusterMap, NodeId, ShardId};
 /// lies before the last `RECENT_INTERVAL_COUNT` of them, and exceeds theirs by more than they added.
 const INTERVAL_COUNT: usize = 6;
 const RECENT_INTERVAL_COUNT: usize = 2;
-/// A lowered load stays for this many timeouts, unless the node's process is replaced.
-const LOAD_LIMIT_FACTOR: u32 = 120;
+/// A relieved node gets its replicas back in this many steps, one in each timeout.
+const RETURN_STEP_COUNT: u32 = 4;
+/// Each further relief multiplies the wait for the last step by the first, up to the second number of
+/// timeouts. A node that has carried its whole load for as long starts again.
+const RETURN_BACKOFF_FACTOR: u32 = 8;
+const MAX_RETURN_FACTOR: u32 = 120;
+/// If more than one in this many nodes of a zone or of the cluster is slow, the load is the cause.
+/// So relief adds at most a third to the load of the others.
+const SLOW_NODE_DIVISOR: usize = 4;
 
 /// The work of one database, which exceeds the bytes of all copies in progress.
 const DATABASE_WORK: u64 = 1 << 32;
@@ -48,8 +58,11 @@ struct Episode {
     completed_intervals: VecDeque<Interval>,
     interval: Interval,
     last_work: Option<u64>,
+    time_behind: Duration,
     time_since_behind: Duration,
     is_lagging: bool,
+    /// The node's replicas at the start.
+    replica_count: u32,
 }
 
 impl Episode {
@@ -62,6 +75,7 @@ impl Episode {
             0 => self.time_since_behind += elapsed,
             _ => {
                 self.interval.time_behind += elapsed;
+                self.time_behind += elapsed;
                 self.time_since_behind = Duration::ZERO;
             }
         }
@@ -82,12 +96,45 @@ impl Episode {
     }
 }
 
-/// The replicas with which a node has kept up again.
+/// The load of a node that has been relieved. It ends with the node's process.
 #[derive(Clone, Debug)]
 struct LoadLimit {
+    /// The most replicas that rebalancing may give the node now, and those that it had before.
     replica_count: u32,
+    full_count: u32,
+    /// The replicas with which it last lagged, and the wait before it gets as many again.
+    lagged_count: u32,
+    backoff: Duration,
+    step_count: u32,
+    /// The time since the last step, without that in which the node was behind.
+    elapsed: Duration,
     process_nonce: u64,
-    remaining_time: Duration,
+}
+
+impl LoadLimit {
+    fn is_lowered(&self) -> bool {
+        self.replica_count < self.full_count
+    }
+
+    /// Takes the next step if it is due.
+    fn raise(&mut self, timeout: Duration) {
+        let next_count = self.replica_count + self.step_count;
+        let is_critical = (self.replica_count + 1..=next_count).contains(&self.lagged_count);
+        if self.is_lowered() && self.elapsed >= if is_critical { self.backoff } else { timeout } {
+            (self.replica_count, self.elapsed) = (next_count, Duration::ZERO);
+            if is_critical {
+                self.step_count = count_step(next_count, self.full_count);
+            }
+        }
+    }
+}
+
+fn count_step(replica_count: u32, final_count: u32) -> u32 {
+    final_count.saturating_sub(replica_count).div_ceil(RETURN_STEP_COUNT).max(1)
+}
+
+fn count_replicas(map: &ClusterMap, id: NodeId) -> u32 {
+    map.shards.iter().filter(|config| config.get_final_members().contains(&id)).count() as u32
 }
 
 #[derive(Clone, Debug)]
@@ -95,13 +142,14 @@ pub(super) struct LagDetector {
     timeout: Duration,
     episodes: BTreeMap<NodeId, Episode>,
     load_limits: BTreeMap<NodeId, LoadLimit>,
-    is_widespread: bool,
+    /// The nodes of the zones in which too many are slow.
+    overloaded_ids: BTreeSet<NodeId>,
 }
 
 impl LagDetector {
     pub fn new(timeout: Duration) -> Self {
-        let (episodes, load_limits) = Default::default();
-        Self { timeout, episodes, load_limits, is_widespread: false }
+        let (episodes, load_limits, overloaded_ids) = Default::default();
+        Self { timeout, episodes, load_limits, overloaded_ids }
     }
 
     /// Accounts for `elapsed`, during which each of `statuses` held.
@@ -111,11 +159,7 @@ impl LagDetector {
         statuses: &BTreeMap<NodeId, NodeStatus>,
         elapsed: Duration,
     ) {
-        self.load_limits.retain(|id, limit| {
-            limit.remaining_time = limit.remaining_time.saturating_sub(elapsed);
-            !limit.remaining_time.is_zero()
-                && statuses.get(id).is_none_or(|it| it.process_nonce == limit.process_nonce)
-        });
+        self.raise_load_limits(statuses, elapsed);
         for (id, status) in statuses {
             let shards = status.incomplete_shards.iter().map(|(shard, _)| *shard);
             let own_shards = shards.filter(|shard| map.get_members(*shard).contains(id));
@@ -125,27 +169,84 @@ impl LagDetector {
             if work == 0 && !self.episodes.contains_key(id) {
                 continue;
             }
-            let episode = self.episodes.entry(*id).or_default();
+            let start_episode =
+                || Episode { replica_count: count_replicas(map, *id), ..Episode::default() };
+            let episode = self.episodes.entry(*id).or_insert_with(start_episode);
             episode.record_work(work, elapsed, self.timeout / INTERVAL_COUNT as u32);
             if episode.time_since_behind >= LAG_DETECTION_TIME
-                && self.episodes.remove(id).is_some_and(|episode| episode.is_lagging)
+                && let Some(episode) = self.episodes.remove(id).filter(|it| it.is_lagging)
             {
-                let shards = map.shards.iter().filter(|it| it.get_final_members().contains(id));
-                let limit = LoadLimit {
-                    replica_count: shards.count() as u32,
-                    process_nonce: status.process_nonce,
-                    remaining_time: self.timeout.saturating_mul(LOAD_LIMIT_FACTOR),
-                };
-                self.load_limits.insert(*id, limit);
+                let counts = (count_replicas(map, *id), episode.replica_count);
+                self.lower_load_limit(*id, counts, status.process_nonce);
             }
         }
-        let behind_count = statuses.keys().filter(|id| self.is_behind(**id)).count();
-        self.is_widespread = behind_count > (statuses.len() / 3).max(1);
+        self.overloaded_ids = self.find_overloaded_ids(map, statuses);
     }
 
-    /// Returns whether the last status of node `id` showed it behind in a shard of its own.
-    pub fn is_behind(&self, id: NodeId) -> bool {
-        self.episodes.get(&id).is_some_and(|episode| episode.time_since_behind.is_zero())
+    /// Records that node `id` keeps up with `replica_count`, after it has lagged with `lagged_count`.
+    fn lower_load_limit(
+        &mut self,
+        id: NodeId,
+        (replica_count, lagged_count): (u32, u32),
+        process_nonce: u64,
+    ) {
+        let previous = self.load_limits.get(&id);
+        let backoff = previous.map(|it| it.backoff.saturating_mul(RETURN_BACKOFF_FACTOR));
+        let max_interval = self.timeout.saturating_mul(MAX_RETURN_FACTOR);
+        let limit = LoadLimit {
+            replica_count,
+            full_count: previous.map_or(0, |it| it.full_count).max(lagged_count),
+            lagged_count,
+            backoff: backoff.unwrap_or(self.timeout).min(max_interval),
+            step_count: count_step(replica_count, lagged_count),
+            elapsed: Duration::ZERO,
+            process_nonce,
+        };
+        // A lag that has ended without a move says nothing about the load.
+        if replica_count < lagged_count {
+            self.load_limits.insert(id, limit);
+        }
+    }
+
+    fn raise_load_limits(&mut self, statuses: &BTreeMap<NodeId, NodeStatus>, elapsed: Duration) {
+        let memory = self.timeout.saturating_mul(MAX_RETURN_FACTOR);
+        self.load_limits.retain(|id, limit| {
+            if self.episodes.get(id).is_none_or(|it| !it.time_since_behind.is_zero()) {
+                limit.elapsed += elapsed;
+            }
+            limit.raise(self.timeout);
+            (limit.is_lowered() || limit.elapsed < memory)
+                && statuses.get(id).is_none_or(|it| it.process_nonce == limit.process_nonce)
+        });
+    }
+
+    fn find_overloaded_ids(
+        &self,
+        map: &ClusterMap,
+        statuses: &BTreeMap<NodeId, NodeStatus>,
+    ) -> BTreeSet<NodeId> {
+        let mut zones = BTreeMap::<&str, Vec<NodeId>>::new();
+        for node in map.nodes.iter().filter(|node| statuses.contains_key(&node.id)) {
+            zones.entry(&node.zone).or_default().push(node.id);
+        }
+        let is_overloaded = |ids: &Vec<NodeId>| {
+            let slow_count = ids.iter().filter(|id| self.is_slow(**id)).count();
+            slow_count > (ids.len() / SLOW_NODE_DIVISOR).max(1)
+        };
+        let groups = zones.into_values().chain([statuses.keys().copied().collect()]);
+        groups.filter(is_overloaded).flatten().collect()
+    }
+
+    /// Returns whether node `id` has been behind for an interval of its episode, or has a lowered load.
+    fn is_slow(&self, id: NodeId) -> bool {
+        let interval = self.timeout / INTERVAL_COUNT as u32;
+        self.episodes.get(&id).is_some_and(|episode| episode.time_behind >= interval)
+            || self.find_load_limit(id).is_some()
+    }
+
+    /// Returns whether node `id` is neither slow nor behind in a shard of its own.
+    pub fn is_keeping_up(&self, id: NodeId) -> bool {
+        !self.is_slow(id) && self.episodes.get(&id).is_none_or(|it| !it.time_since_behind.is_zero())
     }
 
     /// Returns whether node `id` has not gained for the timeout, and has yet to keep up since.
@@ -153,13 +254,14 @@ impl LagDetector {
         self.episodes.get(&id).is_some_and(|episode| episode.is_lagging)
     }
 
-    /// Returns whether so many nodes are behind that moves would only add to a general overload.
-    pub fn is_widespread(&self) -> bool {
-        self.is_widespread
+    /// Returns whether so many nodes are slow, in the cluster or in the zone of node `id`, that a
+    /// move would only add to a general overload.
+    pub fn is_overloaded(&self, id: NodeId) -> bool {
+        self.overloaded_ids.contains(&id)
     }
 
-    /// Returns the most replicas that rebalancing may give node `id`, if it has lagged.
+    /// Returns the most replicas that rebalancing may give node `id`, if it has been relieved.
     pub fn find_load_limit(&self, id: NodeId) -> Option<u32> {
-        self.load_limits.get(&id).map(|limit| limit.replica_count)
+        self.load_limits.get(&id).filter(|limit| limit.is_lowered()).map(|it| it.replica_count)
     }
 }

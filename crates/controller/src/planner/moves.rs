@@ -8,12 +8,15 @@ use std::num::NonZeroU32;
 use std::ops::RangeInclusive;
 use std::time::Duration;
 
-use pagegate_protocol::admin::NodeStatus;
+use pagegate_protocol::admin::{NodeStatus, ShardCondition};
 use pagegate_protocol::{ClusterMap, NodeId, Replacement, ShardConfig, ShardId};
 
 use super::lag::find_remaining_work;
 
 const MAX_TIMEOUT_EXPONENT: u32 = 6;
+/// A copy that has arrived is durable after this many WAL writes: the one in progress, and its own. The
+/// timeout allows for them unless the node waits for its peers.
+const WRITE_COUNT_PER_STEP: u32 = 2;
 /// The target of a stalled move is the last choice for other shards during this many timeouts.
 const AVOIDANCE_FACTOR: u32 = 10;
 /// The moves in which a node takes part at once, unless `max_changes_per_node` fixes that number.
@@ -33,6 +36,22 @@ struct Move {
     is_stalled: bool,
 }
 
+/// How long a joining node's WAL writes take. One that never ends does not count.
+#[derive(Clone, Copy, Debug, Default)]
+struct WriteTimes {
+    current: Duration,
+    longest_completed: Duration,
+}
+
+impl WriteTimes {
+    fn record_wait(&mut self, wal_wait: Duration) {
+        if wal_wait < self.current {
+            self.longest_completed = self.longest_completed.max(self.current);
+        }
+        self.current = wal_wait;
+    }
+}
+
 #[derive(Clone, Debug)]
 pub(super) struct MoveTracker {
     timeout: Duration,
@@ -44,6 +63,7 @@ pub(super) struct MoveTracker {
     exclusions: BTreeMap<(ShardId, NodeId), Duration>,
     avoided_nodes: BTreeMap<NodeId, Duration>,
     limits: BTreeMap<NodeId, u32>,
+    write_times: BTreeMap<NodeId, WriteTimes>,
     idle_time: Duration,
 }
 
@@ -56,7 +76,7 @@ fn count_down<K: Ord>(times: &mut BTreeMap<K, Duration>, elapsed: Duration) {
 
 impl MoveTracker {
     pub fn new(timeout: Duration, fixed_limit: Option<NonZeroU32>) -> Self {
-        let (moves, stall_counts, exclusions, avoided_nodes, limits, idle_time) =
+        let (moves, stall_counts, exclusions, avoided_nodes, limits, write_times, idle_time) =
             Default::default();
         Self {
             timeout,
@@ -66,6 +86,7 @@ impl MoveTracker {
             exclusions,
             avoided_nodes,
             limits,
+            write_times,
             idle_time,
         }
     }
@@ -89,6 +110,7 @@ impl MoveTracker {
                 state.time_since_progress += elapsed;
             }
             let Some(status) = find_status(joining) else { continue };
+            self.write_times.entry(joining).or_default().record_wait(status.wal_wait);
             let is_copied = status.copied_shards.contains(&(*shard, state.config.epoch));
             if let Some(work) = is_copied.then_some(0).or(find_remaining_work(status, *shard))
                 && state.min_remaining_work.is_none_or(|min_work| work < min_work)
@@ -105,7 +127,11 @@ impl MoveTracker {
             }
             let stall_count = self.stall_counts.get(shard).copied().unwrap_or(0);
             let timeout = self.timeout.saturating_mul(1 << stall_count.min(MAX_TIMEOUT_EXPONENT));
-            if state.time_since_progress >= timeout
+            let condition = find_status(joining).and_then(|status| status.find_condition(*shard));
+            let write_time = (self.write_times.get(&joining).map(|it| it.longest_completed))
+                .filter(|_| !matches!(condition, Some(ShardCondition::WaitingForPeers(_))));
+            if state.time_since_progress
+                >= timeout + WRITE_COUNT_PER_STEP * write_time.unwrap_or_default()
                 && !std::mem::replace(&mut state.is_stalled, true)
             {
                 self.stall_counts.insert(*shard, stall_count + 1);
@@ -152,6 +178,7 @@ impl MoveTracker {
             if self.moves.is_empty() { self.idle_time + elapsed } else { Duration::ZERO };
         if self.idle_time > SHORT_MOVE_DURATION {
             self.limits.clear();
+            self.write_times.clear();
         }
     }
 

@@ -142,11 +142,24 @@ impl Context<'_> {
                     let is_emptier =
                         self.loads.get(&joining).unwrap_or(&0) + 2 <= self.loads[&leaving];
                     is_leaving_behind()
-                        && !lag.is_behind(joining)
-                        && (is_emptier || !lag.is_widespread())
+                        && lag.is_keeping_up(joining)
+                        && (is_emptier || !lag.is_overloaded(joining))
+                        && self.has_space_for_relief(leaving, joining)
                 }
                 MoveReason::Balance => self.map.get_members(shard).into_iter().all(is_up),
             }
+    }
+
+    /// Returns whether a third of the disk of `joining` stays free with the most replicas that
+    /// `leaving` gives away at once, beside those that it has or is copying.
+    fn has_space_for_relief(&self, leaving: NodeId, joining: NodeId) -> bool {
+        let statuses = [leaving, joining].map(|id| self.observations.get_status(id));
+        let [Some(source), Some(target)] = statuses else { return false };
+        let shard_bytes = source.stored_bytes / u64::from(source.shard_count.max(1));
+        let added_count =
+            self.loads[&leaving].div_ceil(RELIEF_DIVISOR) as usize + target.incomplete_shards.len();
+        let free_bytes = target.free_disk_bytes.saturating_sub(shard_bytes * added_count as u64);
+        free_bytes >= target.free_disk_bytes.saturating_add(target.stored_bytes) / 3
     }
 
     fn find_obstacle(&self, shard: ShardId, leaving: NodeId) -> Option<Obstacle> {

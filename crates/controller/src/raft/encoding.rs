@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use openraft::EntryPayload;
 use openraft::alias::{LeaderIdOf, SnapshotMetaOf, StoredMembershipOf};
-use pagegate_protocol::{ClusterMap, NodeId};
+use pagegate_protocol::{ClusterMap, MapDifference, NodeId};
 use serde::{Deserialize, Serialize};
 
 use super::state::{Machine, State};
@@ -79,17 +79,19 @@ pub struct EncodedEntry {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 enum EncodedPayload {
     Blank,
-    Proposal { base_version: u64, map: Arc<ClusterMap> },
+    Map { base_version: u64, map: Arc<ClusterMap> },
     Membership(EncodedMembership),
+    Difference(Arc<MapDifference>),
 }
 
 impl From<Entry> for EncodedEntry {
     fn from(Entry { log_id, payload }: Entry) -> Self {
         let payload = match payload {
             EntryPayload::Blank => EncodedPayload::Blank,
-            EntryPayload::Normal(Proposal { base_version, map }) => {
-                EncodedPayload::Proposal { base_version, map }
+            EntryPayload::Normal(Proposal::Whole { base_version, map }) => {
+                EncodedPayload::Map { base_version, map }
             }
+            EntryPayload::Normal(Proposal::Difference(it)) => EncodedPayload::Difference(it),
             EntryPayload::Membership(membership) => {
                 EncodedPayload::Membership((&membership).into())
             }
@@ -102,9 +104,10 @@ impl From<EncodedEntry> for Entry {
     fn from(EncodedEntry { log_id, payload }: EncodedEntry) -> Self {
         let payload = match payload {
             EncodedPayload::Blank => EntryPayload::Blank,
-            EncodedPayload::Proposal { base_version, map } => {
-                EntryPayload::Normal(Proposal { base_version, map })
+            EncodedPayload::Map { base_version, map } => {
+                EntryPayload::Normal(Proposal::Whole { base_version, map })
             }
+            EncodedPayload::Difference(it) => EntryPayload::Normal(Proposal::Difference(it)),
             EncodedPayload::Membership(membership) => EntryPayload::Membership(membership.into()),
         };
         Self { log_id: log_id.into(), payload }

@@ -16,7 +16,7 @@ use std::fmt;
 use std::sync::Arc;
 
 use openraft::{Config, EmptyNode, SnapshotPolicy};
-use pagegate_protocol::{ClusterMap, NodeId};
+use pagegate_protocol::{ClusterMap, MapDifference, NodeId};
 
 openraft::declare_raft_types!(
     /// A proposal's response tells whether it was applied.
@@ -31,14 +31,41 @@ pub type Membership = openraft::alias::MembershipOf<Types>;
 
 /// The next map. It is applied only on the map that it was derived from.
 #[derive(Clone, Debug)]
-pub struct Proposal {
-    pub base_version: u64,
-    pub map: Arc<ClusterMap>,
+pub enum Proposal {
+    Difference(Arc<MapDifference>),
+    /// An entry of format 1 or 2.
+    Whole {
+        base_version: u64,
+        map: Arc<ClusterMap>,
+    },
+}
+
+impl Proposal {
+    pub fn from_maps(base: &ClusterMap, next: &ClusterMap) -> Self {
+        Self::Difference(Arc::new(MapDifference::from_maps(base, next)))
+    }
+
+    /// Returns the proposed map, if it was derived from `current`.
+    pub fn apply_to(&self, current: &ClusterMap) -> Option<Arc<ClusterMap>> {
+        match self {
+            Self::Difference(difference) if difference.base_version == current.version => {
+                difference.apply_to(current).map(Arc::new)
+            }
+            Self::Whole { base_version, map } if *base_version == current.version => {
+                Some(map.clone())
+            }
+            _ => None,
+        }
+    }
 }
 
 impl fmt::Display for Proposal {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(formatter, "map version {}", self.map.version)
+        let version = match self {
+            Self::Difference(difference) => difference.version,
+            Self::Whole { map, .. } => map.version,
+        };
+        write!(formatter, "map version {version}")
     }
 }
 
@@ -53,8 +80,8 @@ pub fn build_config() -> Arc<Config> {
         election_timeout_max: 1200,
         install_snapshot_timeout: 5000,
         enable_pre_vote: Some(true),
-        // Every entry is a whole map, and every write replaces the whole state file.
-        snapshot_policy: SnapshotPolicy::LogsSinceLast(2),
+        // Every write replaces the whole state file, and so does each purge of the log.
+        snapshot_policy: SnapshotPolicy::LogsSinceLast(4),
         max_in_snapshot_log_to_keep: 1,
         // A learner may return with less log than it acknowledged. A voter never does.
         allow_log_reversion: Some(true),

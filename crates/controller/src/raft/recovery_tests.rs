@@ -36,7 +36,7 @@ fn append_entry(state: &State, term: u64, payload: EntryPayload<Proposal, Member
 }
 
 fn append_map(state: &State, term: u64, base_version: u64, version: u64) -> State {
-    let proposal = Proposal { base_version, map: build_map(4, version) };
+    let proposal = Proposal::from_maps(&build_map(4, base_version), &build_map(4, version));
     append_entry(state, term, EntryPayload::Normal(proposal))
 }
 

@@ -30,9 +30,8 @@ impl Machine {
         }
         self.meta.last_log_id = Some(entry.log_id);
         match &entry.payload {
-            EntryPayload::Normal(proposal) if proposal.base_version == self.map.version => {
-                self.set_map(proposal.map.clone());
-                return true;
+            EntryPayload::Normal(proposal) => {
+                return proposal.apply_to(&self.map).map(|map| self.set_map(map)).is_some();
             }
             EntryPayload::Membership(membership) => {
                 self.meta.last_membership =

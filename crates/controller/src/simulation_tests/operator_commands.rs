@@ -117,7 +117,9 @@ impl Cluster {
         source.version -= RESET_DISTANCE;
         source.shards.iter_mut().for_each(|config| config.epoch -= RESET_EPOCH_DISTANCE);
         let history = self.history.lock();
-        let is_successor = |it: &Proposal| it.base_version >= held_version && *it.map == source;
+        let is_successor = |(base_version, map): &(u64, Arc<ClusterMap>)| {
+            *base_version >= held_version && **map == source
+        };
         assert!(
             *history.maps[&held_version] == source || history.proposals.values().any(is_successor),
             "the reset's map {} does not descend from committed map {held_version}",

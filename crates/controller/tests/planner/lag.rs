@@ -17,25 +17,67 @@ fn run_with_capacity(fleet: &mut Fleet, ids: &[NodeId], capacity: usize, duratio
 }
 
 #[test]
-fn lagging_member_is_relieved_until_it_keeps_up_and_is_not_loaded_again() {
+fn lagging_member_is_relieved_until_it_keeps_up_and_settles_near_its_capacity() {
     let mut fleet = Fleet::new(4, 3, 64, 1);
     run_with_capacity(&mut fleet, &[SLOW_ID], 20, 29);
     assert!(fleet.copies.is_empty());
     run_with_capacity(&mut fleet, &[SLOW_ID], 20, 2);
     assert_eq!(fleet.planner.observations.get_health(SLOW_ID), Health::Lagging);
-    run_with_capacity(&mut fleet, &[SLOW_ID], 20, 1800);
-    let load = fleet.get_load(SLOW_ID);
-    assert!((10..=20).contains(&load) && fleet.copies.len() == 32 - load, "load {load}");
-    assert_eq!(fleet.planner.observations.get_health(SLOW_ID), Health::Up);
+    let mut loads = Vec::new();
+    for _ in 0..4 * 3600 {
+        run_with_capacity(&mut fleet, &[SLOW_ID], 20, 1);
+        loads.push(fleet.get_load(SLOW_ID));
+    }
+    let overload_s = loads.iter().filter(|load| **load > 20).count();
+    let mean_load = loads.iter().sum::<usize>() / loads.len();
+    println!("{overload_s} s overloaded, mean load {mean_load}, {} copies", fleet.copies.len());
+    assert!(overload_s < loads.len() / 50 && mean_load >= 15 && fleet.copies.len() < 128);
+}
+
+#[test]
+fn member_gets_its_shards_back_after_a_passing_lag() {
+    let mut fleet = Fleet::new(4, 3, 64, 1);
+    run_with_capacity(&mut fleet, &[SLOW_ID], 4, 80);
+    assert!(fleet.get_load(SLOW_ID) <= 12);
+    run_with_capacity(&mut fleet, &[SLOW_ID], 64, 150);
+    assert_eq!(fleet.get_load(SLOW_ID), 32);
+}
+
+/// Under a load that takes whatever a quorum gives, the third replicas stay behind, often in one zone.
+#[test]
+fn overload_of_one_zone_moves_nothing() {
+    for slow_count in 2..=6 {
+        let mut fleet = Fleet::new(18, 3, 128, 1);
+        let slow_ids: Vec<_> = (0..slow_count).map(|index| NodeId(3 * index)).collect();
+        run_with_capacity(&mut fleet, &slow_ids, 0, 300);
+        assert!(fleet.copies.is_empty(), "{slow_count} slow nodes: {:?}", fleet.copies);
+    }
+}
+
+#[test]
+fn relief_leaves_a_third_of_the_targets_disk_free() {
+    for (free_gib, is_relieved) in [(16, false), (64, true)] {
+        let mut fleet = Fleet::new(4, 3, 64, 1);
+        fleet.edit_status = match free_gib {
+            16 => |_, it| {
+                (it.shard_count, it.stored_bytes, it.free_disk_bytes) = (32, 32 << 30, 16 << 30)
+            },
+            _ => |_, it| {
+                (it.shard_count, it.stored_bytes, it.free_disk_bytes) = (32, 32 << 30, 64 << 30)
+            },
+        };
+        run_with_capacity(&mut fleet, &[SLOW_ID], 20, 100);
+        assert_eq!(!fleet.copies.is_empty(), is_relieved, "{free_gib} GiB are free");
+    }
 }
 
 #[test]
 fn lowered_load_ends_with_the_nodes_process() {
     let mut fleet = Fleet::new(4, 3, 64, 1);
-    run_with_capacity(&mut fleet, &[SLOW_ID], 20, 100);
+    run_with_capacity(&mut fleet, &[SLOW_ID], 20, 60);
     assert!(fleet.get_load(SLOW_ID) <= 20);
     fleet.edit_status = |_, status| status.process_nonce = 1;
-    fleet.run_until_stable();
+    fleet.run_seconds(20);
     assert_eq!(fleet.get_load(SLOW_ID), 32);
 }
 

@@ -140,6 +140,11 @@ impl Engine {
         self.compactor.count_unwritten_bytes()
     }
 
+    /// Returns the size of all layers and tails.
+    pub fn count_stored_bytes(&self) -> u64 {
+        self.inventory.count_live_bytes()
+    }
+
     pub fn get_disk_error(&self) -> Option<String> {
         let DiskErrors { checkpoint, compaction, read } = &self.errors;
         checkpoint.as_ref().or(compaction.as_ref()).or(read.as_ref()).cloned()

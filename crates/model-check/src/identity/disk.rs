@@ -5,7 +5,7 @@ use std::hash::BuildHasher;
 use std::sync::{Arc, LazyLock};
 use std::time::Duration;
 
-use pagegate_protocol::founding::{DirectoryContents, StoredState};
+use pagegate_protocol::founding::{DirectoryContents, StoredState, sample_generations};
 use pagegate_protocol::{
     ClusterId, ClusterMap, DatabaseName, NodeId, NodeInfo, Position, Reply, Request, Role, ShardId,
 };
@@ -66,6 +66,11 @@ impl Disk {
             map: replica.get_map().clone(),
             shards: replica.iter_stored_shards().collect(),
             nonces: replica.iter_shard_records().map(|(id, record)| (id, record.nonces)).collect(),
+            generation_samples: [(
+                SHARD,
+                sample_generations([self.log.compute_state()].into_iter()),
+            )]
+            .into(),
             fingerprint: FxBuildHasher.hash_one((&self.map, &self.record)),
         })
     }

@@ -217,6 +217,7 @@ impl IdentityModel {
             for report in reports.values_mut() {
                 if let DirectoryContents::Stored(stored) = &mut report.contents {
                     stored.nonces.clear();
+                    stored.generation_samples.clear();
                 }
             }
         }

@@ -30,8 +30,7 @@ pub enum IdentityScenario {
     /// The mounted disks are of an earlier release, and nodes 0 and 1 have a commit. The other disks
     /// of nodes 1 and 2 are of two other foundings, with logs of a higher rank. The first has the same marker.
     Upgrade,
-    /// The same with the disks of release 0.1.0, which have neither markers nor nonces. It fails, and
-    /// is not in [`Self::ALL`].
+    /// The same with the disks of release 0.1.0, which have neither markers nor nonces.
     UpgradeOfFormat1,
     /// The mounted disks are copies. The others have later commits.
     Restore,
@@ -42,8 +41,14 @@ pub enum IdentityScenario {
 }
 
 impl IdentityScenario {
-    pub const ALL: [Self; 5] =
-        [Self::Create, Self::Upgrade, Self::Restore, Self::AcceptLoss, Self::MissingMounts];
+    pub const ALL: [Self; 6] = [
+        Self::Create,
+        Self::Upgrade,
+        Self::UpgradeOfFormat1,
+        Self::Restore,
+        Self::AcceptLoss,
+        Self::MissingMounts,
+    ];
 
     /// Returns the bounds of the tests, or with `is_large` those of a longer run.
     pub fn get_budget(self, is_large: bool) -> IdentityBudget {

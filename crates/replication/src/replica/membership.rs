@@ -26,6 +26,8 @@ const GOSSIP_INTERVAL: Duration = Duration::from_secs(1);
 const EXCHANGE_INTERVAL: Duration = Duration::from_millis(200);
 /// The interval at which the members of a retired shard are asked whether they are complete.
 const RETIRED_POLL_INTERVAL: Duration = Duration::from_secs(1);
+/// A node with fewer connected peers than this also links to other nodes, which may have a newer map.
+const MIN_CONNECTED_COUNT: usize = 2;
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
 pub(super) struct Membership {
@@ -36,6 +38,9 @@ pub(super) struct Membership {
     next_retired_poll: Duration,
     last_gossip_peer: Option<NodeId>,
     next_gossip: Duration,
+    /// Those other nodes, and how many of them have been tried.
+    map_sources: Vec<NodeId>,
+    tried_source_count: usize,
     next_exchanges: BTreeMap<NodeId, Duration>,
     recent_maps: RecentMaps,
 }
@@ -230,6 +235,37 @@ impl Replica {
         output.send_request(peer, &Request::GetMap { known_version: self.map.version });
     }
 
+    /// Lists the nodes to which the caller must keep a link: those of this node's shards, retired ones
+    /// included, and a few others while most of those are down. Further links do no harm.
+    pub fn list_linked_peers(&self) -> BTreeSet<NodeId> {
+        let retired = self.membership.retired.keys().flat_map(|id| self.map.get_members(*id));
+        let others = retired.chain(self.membership.map_sources.iter().copied());
+        self.shards.values().flat_map(Shard::iter_peers).chain(others).collect()
+    }
+
+    pub fn is_connected(&self, peer: NodeId) -> bool {
+        self.last_heard.contains_key(&peer)
+    }
+
+    /// Keeps the connected sources, and tries the next nodes of the map while those are too few.
+    fn select_map_sources(&mut self) {
+        self.membership.map_sources.clear();
+        let peers = self.list_linked_peers();
+        if peers.iter().filter(|peer| self.is_connected(**peer)).count() >= MIN_CONNECTED_COUNT {
+            return;
+        }
+        let Membership { map_sources, tried_source_count, .. } = &mut self.membership;
+        map_sources.extend(self.last_heard.keys().take(MIN_CONNECTED_COUNT));
+        if map_sources.len() < MIN_CONNECTED_COUNT {
+            let ids = self.map.nodes.iter().map(|node| node.id);
+            let ids: Vec<_> = ids.filter(|id| *id != self.node && !peers.contains(id)).collect();
+            let first = (self.node.0 as usize + *tried_source_count) % ids.len().max(1);
+            let count = ids.len().min(2 * MIN_CONNECTED_COUNT);
+            map_sources.extend(ids.iter().cycle().skip(first).take(count));
+            *tried_source_count += count;
+        }
+    }
+
     pub(super) fn tick_membership(&mut self, now: Duration, output: &mut impl ReplicaOutput) {
         let membership = &mut self.membership;
         membership.recent_maps.record_map(&self.map, now);
@@ -254,6 +290,7 @@ impl Replica {
             if let Some(peer) = membership.last_gossip_peer {
                 self.request_map(peer, output);
             }
+            self.select_map_sources();
         }
     }
 }

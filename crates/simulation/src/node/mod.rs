@@ -303,8 +303,11 @@ impl Simulation {
             return self.restart_node_later(node, Termination::Crash);
         };
         self.nodes[node].has_had_space_limit |= free_bytes < 1 << 30;
-        let map = self.get_process(node).node.get_map().clone();
-        for peer in map.nodes.iter().map(|peer| peer.id.0 as usize).filter(|peer| *peer != node) {
+        let replica = self.get_process(node).node.get_replica();
+        let (ids, linked) =
+            (replica.get_map().nodes.iter().map(|it| it.id), replica.list_linked_peers());
+        let peers = ids.filter(|id| linked.contains(id) || replica.is_connected(*id));
+        for peer in peers.map(|id| id.0 as usize).collect::<Vec<_>>() {
             if let Some(change) = self.update_connection(Endpoint::Node(node), peer) {
                 let (LinkChange::Connection { is_up } | LinkChange::Silence { is_up }) = change;
                 self.update_node(node, |core, now| {

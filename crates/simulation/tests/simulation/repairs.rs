@@ -33,20 +33,24 @@ fn repeated_crashes_during_starts_need_no_operator() {
     });
 }
 
-/// The old disk has the incarnation number of its successor, and knows no running process.
+/// The old disk has the incarnation number of its successor, and knows no running process. It returns
+/// at any step of another start of C.
 #[test]
 fn damaged_disk_beside_intact_members_needs_no_operator() {
-    for restarted_peers in [&[B, C][..], &[B], &[]] {
+    for delay_ms in 0..40 {
         let (mut simulation, session) = start_cluster();
         store_unannounced_incarnation(&mut simulation, A);
         let old_disk = swap_disk(&mut simulation, A, None);
-        simulation.wait_until_complete();
-        for &peer in restarted_peers {
+        for peer in [B, C] {
+            simulation.wait_until_complete();
             simulation.stop_node(peer, Termination::PowerLoss);
             simulation.start_node(peer);
-            simulation.wait_until_complete();
         }
+        simulation.wait_until_complete();
         let sequence = simulation.write_durably(session, Write::Small);
+        simulation.stop_node(C, Termination::PowerLoss);
+        simulation.start_node(C);
+        simulation.run_for(Duration::from_millis(delay_ms));
         swap_disk(&mut simulation, A, Some(old_disk));
         simulation.wait_until_complete();
         assert_eq!(recover_sequence(&mut simulation, 1), sequence);

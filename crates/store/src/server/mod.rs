@@ -17,7 +17,6 @@ mod controller;
 mod faults;
 mod group_commit;
 mod monitor;
-mod peer_status;
 mod peers;
 mod read_pauses;
 mod replies;

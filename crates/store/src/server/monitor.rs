@@ -7,16 +7,15 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
 use pagegate_metrics::{Exposition, Histogram, Page, create_latency_histogram, serve_pages};
-use pagegate_protocol::health::ClusterHealth;
+use pagegate_protocol::health::{ClusterHealth, HealthSummary};
 use pagegate_protocol::{NodeId, NodeInfo};
 use pagegate_transport::{Acceptor, Connector, NodeConfig, fetch_statuses};
 use tokio::net::TcpListener;
 
-use super::peer_status::{StatusRequests, poll_peer_statuses};
 use super::{Server, admin};
 use crate::NodeError;
 
-/// How long a peer may take to report its status. Prometheus gives a scrape 10 s.
+/// How long a peer may take to report its status.
 const STATUS_TIMEOUT: Duration = Duration::from_secs(3);
 /// How long the node's lock may be held before the node counts as hung.
 const LOCK_TIMEOUT: Duration = Duration::from_secs(5);
@@ -28,21 +27,11 @@ pub(super) struct Monitor {
     acceptor: Acceptor,
     pub connector: Connector,
     pub accepted_count: AtomicU64,
-    pub status_requests: StatusRequests,
     own_id: NodeId,
     /// The nodes of the configuration file whose address no map has repeated.
     pub configured_nodes: parking_lot::Mutex<Vec<NodeInfo>>,
-    /// For each [`PollPath`], the latest poll of the cluster and its start time. The lock admits one
-    /// poll at a time.
-    latest_polls: [tokio::sync::Mutex<Option<(Instant, ClusterHealth)>>; 2],
-}
-
-/// How the other nodes are asked for their status.
-#[derive(Clone, Copy)]
-enum PollPath {
-    PeerLinks,
-    /// An answer also shows that a restarted node could connect.
-    NewConnections,
+    /// The latest poll of the cluster and its start time. The lock admits one poll at a time.
+    latest_poll: tokio::sync::Mutex<Option<(Instant, ClusterHealth)>>,
 }
 
 impl Monitor {
@@ -53,9 +42,8 @@ impl Monitor {
             connector,
             accepted_count: AtomicU64::new(0),
             configured_nodes: config.nodes.clone().into(),
-            status_requests: StatusRequests::default(),
             own_id: config.id,
-            latest_polls: Default::default(),
+            latest_poll: Default::default(),
         }
     }
 }
@@ -83,10 +71,10 @@ pub(super) async fn run_monitor(server: Arc<Server>, listener: Option<TcpListene
 async fn render_page(server: Arc<Server>, path: String) -> Page {
     match path.as_str() {
         "/metrics" => {
-            let health = compute_cluster_health(&server, PollPath::PeerLinks).await;
+            let health = server.get_controller().get_cluster_health().await;
             Page::Metrics(render_metrics(&server, &health))
         }
-        "/readyz" => compute_cluster_health(&server, PollPath::NewConnections)
+        "/readyz" => compute_cluster_health(&server)
             .await
             .not_ready_reason
             .map_or(Page::Ok, Page::Unavailable),
@@ -114,39 +102,26 @@ fn find_own_problem(server: &Server) -> Option<String> {
     status.find_not_ready_reason()
 }
 
-/// Polls every node that has a shard, this one included. Concurrent calls share a poll, but no call
+/// Polls every node that has a shard, this one included, on new connections, which also shows that a
+/// restarted node could connect. Concurrent calls share a poll, but no call
 /// gets the result of one that began before it: a stale "ready" could stop a second member.
-async fn compute_cluster_health(server: &Arc<Server>, path: PollPath) -> ClusterHealth {
+async fn compute_cluster_health(server: &Arc<Server>) -> ClusterHealth {
     let (monitor, call_time) = (&server.monitor, Instant::now());
-    let mut latest_poll = monitor.latest_polls[path as usize].lock().await;
+    let mut latest_poll = monitor.latest_poll.lock().await;
     if let Some((_, health)) = latest_poll.as_ref().filter(|(time, _)| *time >= call_time) {
         return health.clone();
     }
     let (start_time, map) = (Instant::now(), server.node.get_map());
     let ids: BTreeSet<_> = map.shards.iter().flat_map(|config| config.iter_nodes()).collect();
-    let statuses = match path {
-        PollPath::PeerLinks => {
-            poll_peer_statuses(server, monitor.own_id, ids, STATUS_TIMEOUT).await
-        }
-        PollPath::NewConnections => {
-            let resolve_node = |id| map.resolve_node(id, &monitor.configured_nodes.lock()).cloned();
-            let nodes: Vec<_> = ids.into_iter().filter_map(resolve_node).collect();
-            fetch_statuses(&monitor.connector, nodes, STATUS_TIMEOUT).await
-        }
-    };
-    let mut health = ClusterHealth::from_statuses(&map, &statuses, |_, status, _| {
-        map.version > 0 && status.map_version > 0
-    });
-    // Across a partition, each side takes the other for stopped. The smaller one reports itself.
-    if 2 * statuses.values().filter(|status| status.is_err()).count() >= statuses.len() {
-        let reason = "it reaches no majority of the nodes".to_owned();
-        health.silent_nodes.insert(monitor.own_id, reason);
-    }
+    let resolve_node = |id| map.resolve_node(id, &monitor.configured_nodes.lock()).cloned();
+    let nodes: Vec<_> = ids.into_iter().filter_map(resolve_node).collect();
+    let statuses = fetch_statuses(&monitor.connector, nodes, STATUS_TIMEOUT).await;
+    let health = ClusterHealth::from_polls(&map, &statuses, monitor.own_id);
     *latest_poll = Some((start_time, health.clone()));
     health
 }
 
-fn render_metrics(server: &Server, health: &ClusterHealth) -> String {
+fn render_metrics(server: &Server, health: &HealthSummary) -> String {
     let (status, controller) = (admin::get_status(server), server.get_controller());
     let map = server.node.get_map();
     let moving_count = map.shards.iter().filter(|config| config.replacement.is_some()).count();
@@ -155,15 +130,15 @@ fn render_metrics(server: &Server, health: &ClusterHealth) -> String {
         (
             "under_replicated_shards",
             "Shards of the cluster with fewer than three complete replicas",
-            health.under_replicated_shard_count as u64,
+            health.under_replicated_shard_count.into(),
         ),
         (
             "unavailable_shards",
             "Shards of the cluster without a quorum",
-            health.unavailable_shards.len() as u64,
+            health.unavailable_shard_count.into(),
         ),
         ("moving_shards", "Shards of the cluster that are replacing a member", moving_count as u64),
-        ("ready", "Whether any one node may restart", health.not_ready_reason.is_none().into()),
+        ("ready", "Whether any one node may restart", health.is_ready.into()),
         ("shards", "Shards of this node", status.shard_count.into()),
         (
             "incomplete_shards",
@@ -182,7 +157,7 @@ fn render_metrics(server: &Server, health: &ClusterHealth) -> String {
         (
             "silent_nodes",
             "Running nodes that a host or a peer gets no reply from",
-            health.silent_nodes.len() as u64,
+            health.silent_node_count.into(),
         ),
         (
             "controller_leader",

@@ -1,6 +1,8 @@
 //! The links to other nodes, which carry this node's requests and their replies.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::time::{Duration, Instant};
 
 use pagegate_protocol::{NodeId, NodeInfo, Reply, Role, codec};
 use pagegate_replication::replica::TICK_INTERVAL;
@@ -10,13 +12,22 @@ use super::Server;
 use super::requests::count_comparisons_per_lock;
 
 const PEER_QUEUE_BYTES: usize = 16 << 20;
+/// The interval at which the replica is asked for its peers while the map stays the same.
+const REFRESH_INTERVAL: Duration = Duration::from_secs(1);
+/// How long a link stays open after its last use, since the next move often needs it again.
+const LINK_IDLE_TIMEOUT: Duration = Duration::from_secs(10);
 
-/// Keeps a link to every other node of the node's map, so that a map reaches nodes without shards.
+/// Keeps a link to each node of `Replica::list_linked_peers`.
 pub(super) async fn maintain_peer_links(server: Arc<Server>, own: NodeId, connector: Connector) {
-    let mut linked = Vec::<NodeInfo>::new();
+    let (mut linked, mut use_times) = (Vec::<NodeInfo>::new(), BTreeMap::new());
+    let mut previous_version = None;
     loop {
-        let map = server.node.get_map();
-        if map.version > 0 && map.get_node(own).is_none() {
+        let (now, map) = (Instant::now(), server.node.get_map());
+        let used_ids = server.node.lock().get_replica().list_linked_peers();
+        use_times.extend(used_ids.into_iter().map(|id| (id, now)));
+        use_times.retain(|id, time| map.get_node(*id).is_some() && now < *time + LINK_IDLE_TIMEOUT);
+        let is_new = previous_version.replace(map.version) != Some(map.version);
+        if is_new && map.version > 0 && map.get_node(own).is_none() {
             tracing::warn!(
                 node = %own,
                 map_version = map.version,
@@ -28,9 +39,8 @@ pub(super) async fn maintain_peer_links(server: Arc<Server>, own: NodeId, connec
             map.retain_overrides(&mut configured);
             configured.clone()
         };
-        let peers = map.nodes.iter().filter(|node| node.id != own);
-        let peers: Vec<_> =
-            peers.filter_map(|node| map.resolve_node(node.id, &configured)).cloned().collect();
+        let peers = use_times.keys().filter_map(|id| map.resolve_node(*id, &configured));
+        let peers: Vec<_> = peers.cloned().collect();
         for removed in linked.iter().filter(|node| !peers.contains(node)) {
             server.peers.write().remove(&removed.id);
             server.update_node(|node, now| {
@@ -40,7 +50,8 @@ pub(super) async fn maintain_peer_links(server: Arc<Server>, own: NodeId, connec
         }
         connect_peers(&server, peers.iter().filter(|node| !linked.contains(node)), &connector);
         linked = peers;
-        while server.node.get_map().version == map.version {
+        let interval = if linked.is_empty() { TICK_INTERVAL } else { REFRESH_INTERVAL };
+        while server.node.get_map().version == map.version && now.elapsed() < interval {
             tokio::time::sleep(TICK_INTERVAL).await;
         }
     }
@@ -74,9 +85,6 @@ fn connect_peers<'a>(
                     (codec::decode_all::<Reply>(&frame).peekable(), Vec::new());
                 while let Some(reply) = replies.next() {
                     match reply {
-                        Ok(Reply::Admin { token, reply }) => {
-                            server.monitor.status_requests.handle_reply(token, reply)
-                        }
                         Ok(reply) => batch.push(reply),
                         Err(error) => tracing::warn!(%peer, %error, "a peer's reply was discarded"),
                     }
