@@ -1,9 +1,9 @@
 #!/bin/sh
-# Installs the npm packages that the tests of this package and of the trading game need. It does
+# Installs the npm packages that the tests of this package and of the examples need. It does
 # nothing if their lock files have not changed.
 set -eu
 cd "$(dirname "$0")"
-for directory in . ../../examples/trading-game; do
+for directory in . ../../examples/trading-game ../../examples/colyseus ../../examples/yjs; do
     (
         cd "$directory"
         cmp -s package-lock.json node_modules/installed-lock.json && exit
