@@ -1,25 +1,22 @@
 //! Moves gold between two rooms exactly once, although no transaction spans two databases.
 //!
-//! 1. The source debits its account and inserts an outbox row, in one transaction.
-//! 2. Once that row is durable, the destination inserts an inbox row, and credits a new one.
-//! 3. Once that is durable, the source deletes its row.
-//!
-//! After a failure at any point, the next owner of the source repeats steps 2 and 3.
+//! The source debits its account and sends a message in one transaction, and the destination credits
+//! its account when it receives that. After a failure, the next owner of the source delivers it.
 
-use anyhow::Result;
-use pagegate::Database;
-use pagegate::rusqlite::{self, OptionalExtension};
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use pagegate::{Database, Message, Transaction, rusqlite};
 
 pub const INITIAL_GOLD: i64 = 1_000_000;
 
-/// An import or an accepted loss can reuse an `id`, but only in another timeline. The outbox row
-/// stores the timeline of its debit, so that a row which survives such an event keeps its key.
+const POLL_INTERVAL: Duration = Duration::from_millis(5);
+
+/// `debits` and `inbox` are the room's ledger. The delivery does not depend on them.
 const SCHEMA: &str = "
     CREATE TABLE IF NOT EXISTS account (id INTEGER PRIMARY KEY, gold INTEGER CHECK (gold >= 0));
-    CREATE TABLE IF NOT EXISTS outbox (
-        id INTEGER PRIMARY KEY AUTOINCREMENT, timeline TEXT, destination TEXT, amount INTEGER);
-    CREATE TABLE IF NOT EXISTS inbox (
-        source TEXT, timeline TEXT, id INTEGER, amount INTEGER, PRIMARY KEY (source, timeline, id));";
+    CREATE TABLE IF NOT EXISTS debits (id INTEGER PRIMARY KEY, destination TEXT, amount INTEGER);
+    CREATE TABLE IF NOT EXISTS inbox (source TEXT, id INTEGER, amount INTEGER);";
 
 pub async fn create_account(room: &Database) -> Result<()> {
     let call = room.transaction(|tx| {
@@ -37,37 +34,46 @@ pub async fn get_gold(room: &Database) -> Result<i64> {
 
 /// Debits `source`, and returns the transfer's id once that is durable.
 pub async fn start_transfer(source: &Database, destination: &str, amount: u32) -> Result<i64> {
-    let values = (source.get_timeline().to_string(), destination.to_owned(), amount);
-    let call = source.transaction(move |tx| {
+    let destination = destination.to_owned();
+    let call = source.transaction(move |tx| -> rusqlite::Result<i64> {
         tx.execute("UPDATE account SET gold = gold - ?1", [amount])?;
-        let insert = "INSERT INTO outbox VALUES (NULL, ?1, ?2, ?3) RETURNING id";
-        tx.query_row(insert, values, |row| row.get(0))
+        tx.execute("INSERT INTO debits VALUES (NULL, ?1, ?2)", (&destination, amount))?;
+        let id = tx.last_insert_rowid();
+        tx.send_to(&destination, format!("{id} {amount}"))?;
+        Ok(id)
     });
     Ok(call.durable().await?)
 }
 
-/// Delivers every pending transfer from `source` to `destination`. Between two hosts, the call on
-/// `destination` is a request to its actor.
+fn credit_transfer(tx: &Transaction<'_>, message: Message) -> Result<()> {
+    let payload = std::str::from_utf8(message.payload.as_bytes())?;
+    let (id, amount) = payload.split_once(' ').context("the payload has no amount")?;
+    let (id, amount) = (id.parse::<i64>()?, amount.parse::<u32>()?);
+    tx.execute("INSERT INTO inbox VALUES (?1, ?2, ?3)", (message.sender.as_str(), id, amount))?;
+    tx.execute("UPDATE account SET gold = gold + ?1", [amount])?;
+    Ok(())
+}
+
+async fn wait_for_empty_outbox(room: &Database) -> Result<()> {
+    let has_messages = |tx: &Transaction<'_>| -> rusqlite::Result<bool> {
+        let table_sql = "SELECT 1 FROM sqlite_schema WHERE name = 'pagegate_outbox'";
+        Ok(tx.prepare_cached(table_sql)?.exists([])?
+            && tx.prepare_cached("SELECT 1 FROM pagegate_outbox")?.exists([])?)
+    };
+    while room.transaction(has_messages).durable().await? {
+        tokio::time::sleep(POLL_INTERVAL).await;
+    }
+    Ok(())
+}
+
+/// Delivers every pending transfer from `source` to `destination`. A server would spawn
+/// `deliver_messages` once after each open, with a request to the destination's host as its transport.
 pub async fn deliver_transfers(source: &Database, destination: &Database) -> Result<()> {
-    loop {
-        let destination_name = destination.name().as_str().to_owned();
-        let pending = source.transaction(move |tx| {
-            let select = "SELECT timeline, id, amount FROM outbox WHERE destination = ?1 LIMIT 1";
-            tx.query_row(select, [destination_name], |row| <(String, i64, i64)>::try_from(row))
-                .optional()
-        });
-        // The read is gated too, so a debit that can still be lost is never credited.
-        let Some((timeline, id, amount)) = pending.durable().await? else { return Ok(()) };
-        let values = (source.name().as_str().to_owned(), timeline, id, amount);
-        let credit = destination.transaction(move |tx| -> rusqlite::Result<()> {
-            if tx.execute("INSERT OR IGNORE INTO inbox VALUES (?1, ?2, ?3, ?4)", values)? == 1 {
-                tx.execute("UPDATE account SET gold = gold + ?1", [amount])?;
-            }
-            Ok(())
-        });
-        credit.durable().await?;
-        let delete =
-            source.transaction(move |tx| tx.execute("DELETE FROM outbox WHERE id = ?1", [id]));
-        delete.durable().await?;
+    let deliveries = source.deliver_messages(|_, delivery| {
+        destination.receive_messages(delivery, credit_transfer).durable()
+    });
+    tokio::select! {
+        reason = deliveries => anyhow::bail!("{} has stopped: {reason}", source.name()),
+        result = wait_for_empty_outbox(source) => result,
     }
 }
