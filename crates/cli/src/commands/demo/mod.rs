@@ -11,12 +11,13 @@ use pagegate::Host;
 use pagegate_protocol::admin::Fault;
 
 use self::room::{Room, Sample};
-use super::connect_host;
+use super::connect_host_with;
 use super::output::print_line;
 use crate::local_cluster::{LocalCluster, LocalClusterOptions};
 use crate::process::listen_for_shutdown;
 
 const ROOM_COUNT: usize = 20;
+const SLOW_CALL_THRESHOLD: Duration = Duration::from_secs(60);
 const LATENCY: &str = "15ms..40ms";
 const PHASE_DURATION: Duration = Duration::from_secs(3);
 const STALL_DURATION: Duration = Duration::from_secs(2);
@@ -70,6 +71,11 @@ async fn run_phases(directory: &Path) -> Result<()> {
     verify_rooms(&rooms, &connect_host(&config_path).await?).await?;
     cluster.stop().await;
     Ok(())
+}
+
+/// The phases delay calls on purpose, and a warning for each would break up the table of results.
+async fn connect_host(config_path: &Path) -> Result<Host> {
+    connect_host_with(config_path, |config| config.slow_call_threshold = SLOW_CALL_THRESHOLD).await
 }
 
 async fn run_phase(label: &str, rooms: &mut [Room]) -> Result<()> {
