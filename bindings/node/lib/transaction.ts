@@ -4,7 +4,15 @@ import { checkArgumentCount, checkFunction, checkString } from "./arguments.js";
 import { UsageError } from "./errors.js";
 import { type MessageData, OutputGate } from "./output-gate.js";
 import type { Output } from "./outputs.js";
-import { MODE_ALL, MODE_GET, MODE_QUERY, MODE_RUN, type Operation, Script } from "./query.js";
+import {
+  MODE_ALL,
+  MODE_GET,
+  MODE_QUERY,
+  MODE_RUN,
+  type Operation,
+  RETURNS_RAW_ROWS,
+  Script,
+} from "./query.js";
 import {
   ACCEPT_DELIVERY,
   checkPayload,
@@ -142,6 +150,11 @@ export abstract class BaseTransaction {
     });
   }
 
+  /** @internal Returns each row as an array. */
+  static runRawQuery(tx: Transaction, sql: string, mode: number, parameters: unknown[]) {
+    return tx.runQuery(sql, mode | RETURNS_RAW_ROWS, [parameters]) as Promise<unknown>;
+  }
+
   /** @internal */
   static acceptDelivery(tx: Transaction, delivery: Uint8Array): Promise<SqlValue[]> {
     return tx.#runRoomFunction(ACCEPT_DELIVERY, () => [delivery]) as Promise<SqlValue[]>;
@@ -226,6 +239,12 @@ export class Transaction extends BaseTransaction {
   trySavepoint<T>(body: TransactionBody<T>): Promise<SavepointResult<T>> {
     return this.runSavepoint(body, arguments.length) as Promise<SavepointResult<T>>;
   }
+}
+
+/** @internal */
+export function checkTransaction(tx: unknown): void {
+  if (!(tx instanceof Transaction))
+    throw new UsageError("tx must be the argument of a body of db.transaction()");
 }
 
 /** The argument of a synchronous body. It has the methods of `Transaction`, without promises. */

@@ -19,7 +19,7 @@ await runProgram("npm", ["pack", "--ignore-scripts", "--pack-destination", cwd],
   cwd: packageDirectory,
 });
 await runProgram("npm", ["install", "--offline", "./pagegate-0.1.0.tgz"], { cwd });
-for (const name of ["ws", "@types"]) {
+for (const name of ["ws", "kysely", "@types"]) {
   symlinkSync(join(packageDirectory, "node_modules", name), join(cwd, "node_modules", name));
 }
 
