@@ -27,6 +27,8 @@ pub struct Footprint<'a> {
     pub actors: &'a [u32],
     pub host_count: u32,
     pub node_count: u32,
+    /// Whether those nodes keep one more copy of each database on the same disk.
+    pub has_archive: bool,
     /// The entries of `--host-option`.
     pub host_options: toml::Table,
 }
@@ -42,7 +44,7 @@ impl Footprint<'_> {
             EngineKind::Pagegate => {
                 let total_mib = (0..self.schedule.get_actor_count()).map(compute_size).sum::<f64>()
                     * SIZE_MARGIN;
-                let replica_count = if self.node_count > 0 { REPLICA_COUNT } else { 0 };
+                let replica_count = if self.node_count > 0 { REPLICA_COUNT + usize::from(self.has_archive) } else { 0 };
                 let wal_mib = total_mib.clamp(MIN_WAL_MIB_PER_NODE, MAX_WAL_MIB_PER_NODE);
                 let store_mib =
                     total_mib * replica_count as f64 + wal_mib * f64::from(self.node_count);

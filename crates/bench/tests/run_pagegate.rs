@@ -28,7 +28,7 @@ fn moves_and_reopens_databases_on_one_host() {
     assert!(get_number(&report, "/ticket_ms/p50") >= 10.0);
     let keys = "/store_cpu_us_per_commit /wire_bytes_per_commit /disk_bytes_per_commit \
         /store_peak_rss_mib /store_peak_disk_mib /timeline/1/store_rss_mib \
-        /timeline/1/store_disk_mib /store_restart_s /store_disk_calls_per_s/flushes \
+        /timeline/1/store_disk_mib /store_restart_s /archive/max_point_age_s /store_disk_calls_per_s/flushes \
         /timeline/1/store_disk_calls";
     for key in keys.split_whitespace() {
         assert!(get_number(&report, key) > 0.0, "{key}");

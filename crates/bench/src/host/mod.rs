@@ -144,6 +144,7 @@ fn serve_run(
         actors: &actors,
         host_count: 1,
         node_count: 0,
+        has_archive: false,
         host_options: setup.host_options.parse()?,
     }
     .check_capacity(directory)?;

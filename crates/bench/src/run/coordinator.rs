@@ -96,6 +96,11 @@ impl<'a> Coordinator<'a> {
         self.wait_for_store("replication").await?;
         self.run_database_phase("opening", actor_count, |_| Command::Open).await?;
         self.wait_for_store("downloads").await?;
+        let mut archived_store = None;
+        if let Some(store) = self.store {
+            self.begin_phase("archiving", 0);
+            archived_store = store.take_first_point().await?.then_some(store);
+        }
         self.begin_phase("syncing", 0);
         self.run_command(|_| Command::Sync).await?;
         self.measurements.seeding_time = seeding_start.elapsed();
@@ -109,6 +114,13 @@ impl<'a> Coordinator<'a> {
         self.begin_phase("stopping", 0);
         self.run_command(|_| Command::Stop).await?;
         self.hosts.set_loss_timeout(None);
+        if let Some(store) = archived_store {
+            let start = SystemTime::UNIX_EPOCH + Duration::from_secs_f64(self.measurements.start_unix_s);
+            match store.describe_archive(start..start + self.schedule.workload.duration).await {
+                Ok(report) => self.measurements.archive = Some(report),
+                Err(error) => self.add_warning(format!("cannot list the archive: {error:#}")),
+            }
+        }
         if let Some(store) = self.store.filter(|_| self.options.cluster.is_none()) {
             self.begin_phase("restarting nodes", 0);
             self.measurements.store_restart_time = store.restart_nodes().await?;

@@ -6,7 +6,7 @@ use std::time::Duration;
 use serde::Serialize;
 
 use super::phase_log::PhaseLog;
-use super::store::{ClusterSample, NodeRestart, StoreSample};
+use super::store::{ArchiveReport, ClusterSample, NodeRestart, StoreSample};
 use crate::control::{HostDescription, HostSample};
 use crate::metrics::{Histogram, TicketTrace, WARMUP_WINDOW, Windows};
 use crate::monitor::probe::Probe;
@@ -68,6 +68,7 @@ pub struct Measurements {
     pub seeding_time: Duration,
     /// From the kill of every node before the verification until all were ready.
     pub store_restart_time: Option<Duration>,
+    pub archive: Option<ArchiveReport>,
     pub verification_time: Duration,
 }
 

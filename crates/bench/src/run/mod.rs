@@ -182,6 +182,7 @@ fn check_before_start(options: &RunOptions, schedule: &Schedule, directory: &Pat
         actors: &actors,
         host_count,
         node_count: options.get_local_node_count(),
+        has_archive: !options.no_archive,
         host_options: options.get_host_table(),
     }
     .check_capacity(directory)?;

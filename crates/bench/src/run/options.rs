@@ -5,6 +5,8 @@ use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use clap::value_parser;
+use pagegate_cli::cluster_files::build_archive_table;
+use pagegate_cli::local_cluster::ArchiveSetting;
 use pagegate_protocol::REPLICA_COUNT;
 use pagegate_protocol::admin::Latency;
 
@@ -164,6 +166,14 @@ pub struct RunOptions {
     #[arg(long, value_name = "KEY=VALUE", value_parser = parse_table_entry)]
     #[arg(conflicts_with = "cluster")]
     pub storage_option: Vec<(String, toml::Value)>,
+    /// An entry of the [archive] table, such as url or interval [default: a directory beside the
+    /// nodes' own]. Repeatable.
+    #[arg(long, value_name = "KEY=VALUE", value_parser = parse_table_entry)]
+    #[arg(conflicts_with_all = ["cluster", "no_archive"])]
+    pub archive_option: Vec<(String, toml::Value)>,
+    /// Start the nodes without an archive, to measure what it costs.
+    #[arg(long, conflicts_with = "cluster")]
+    pub no_archive: bool,
 }
 
 /// A value that is not valid TOML, such as `30s`, is a string.
@@ -193,6 +203,7 @@ impl RunOptions {
             ("--call", self.call != CallForm::Queued),
             ("--host-option", !self.host_option.is_empty()),
             ("--storage-option", !self.storage_option.is_empty()),
+            ("--archive-option", !self.archive_option.is_empty()),
         ];
         for (flag, is_set) in pagegate_flags {
             ensure!(
@@ -222,6 +233,12 @@ impl RunOptions {
             "--fault kill-node and pause-node need nodes that this command starts, not --cluster"
         );
         Ok(())
+    }
+
+    pub fn get_archive_setting(&self) -> ArchiveSetting {
+        let mut table = build_archive_table("archive");
+        table.extend(self.archive_option.clone());
+        if self.no_archive { ArchiveSetting::Disabled } else { ArchiveSetting::Table(table) }
     }
 
     pub fn get_overrides(&self) -> Overrides {

@@ -8,7 +8,7 @@ use serde::Serialize;
 use super::fault::FaultOption;
 use super::measurements::{LeftHost, LostHost, Measurements};
 use super::options::{PlacementKind, RunOptions};
-use super::store::{ClusterSample, NodeRestart, StoreSample};
+use super::store::{ArchiveReport, ClusterSample, NodeRestart, StoreSample};
 use crate::MIB;
 use crate::control::{HostDescription, HostSample};
 use crate::engine::{CallForm, EngineKind};
@@ -204,6 +204,8 @@ pub struct Report {
     pub seeding_s: f64,
     /// From the kill of every node until all were ready. `None` if this command started none.
     pub store_restart_s: Option<f64>,
+    /// `None` without an archive.
+    pub archive: Option<ArchiveReport>,
     pub verification_s: f64,
     /// The start of second 0 of the timeline, on the coordinator's clock.
     pub start_unix_s: f64,
@@ -362,6 +364,7 @@ impl Report {
             mismatch_count: measurements.mismatches.len(),
             mismatches: mismatches.map(|(actor, text)| format!("actor {actor}: {text}")).collect(),
             seeding_s: round_figure(measurements.seeding_time.as_secs_f64()),
+            archive: measurements.archive,
             store_restart_s: measurements
                 .store_restart_time
                 .map(|time| round_figure(time.as_secs_f64())),

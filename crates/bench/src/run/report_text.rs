@@ -147,6 +147,9 @@ impl fmt::Display for Report {
             ("steal", format!("{} s, {}%", self.steal_s, self.steal_percent)),
         ];
         rows.iter().try_for_each(|(label, text)| write_row(formatter, label, text))?;
+        if let Some(archive) = &self.archive {
+            write_row(formatter, "archive", &format_setting(archive))?;
+        }
         for restart in &self.node_restarts {
             write_row(formatter, "node restart", &format_setting(restart))?;
         }

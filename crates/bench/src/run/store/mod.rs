@@ -1,5 +1,6 @@
 //! The storage nodes of a run, and the sums of their counters.
 
+mod archive;
 mod faults;
 mod monitoring;
 mod node;
@@ -21,6 +22,7 @@ use tokio::time::{Instant, sleep};
 use super::options::RunOptions;
 use super::phase_log::{Machine, PhaseLog};
 use crate::system;
+pub use archive::ArchiveReport;
 pub use faults::NodeRestart;
 pub use monitoring::ClusterSample;
 use node::Node;
@@ -87,6 +89,7 @@ impl Store {
                     latency: options.latency.unwrap_or_default(),
                     fault_injection: !options.fault.is_empty(),
                     storage: Some(options.get_storage_table()),
+                    archive: options.get_archive_setting(),
                     ..LocalClusterOptions::new(std::env::current_exe()?, directory.join("cluster"))
                 })
                 .await?;
