@@ -82,6 +82,21 @@ groups:
         labels: { severity: warning }
         annotations:
           action: "The node repairs it from its peers. Replace the disk if it recurs."
+      - alert: PagegateArchiveStale
+        expr: max(pagegate_node_archive_point_age_seconds - 2 * pagegate_node_archive_interval_seconds) > 60
+        labels: { severity: warning }
+        annotations:
+          action: "`pagegate history` prints why no consistent point is complete."
+      - alert: PagegateArchiveMaintenanceFailed
+        expr: max(pagegate_node_archive_maintenance_error) > 0
+        labels: { severity: warning }
+        annotations:
+          action: "`pagegate history` prints which merge or deletion failed. If an object is damaged, the points that need it cannot be restored."
+      - alert: PagegateErasureOverrun
+        expr: pagegate_node_erasure_overrun_seconds > 0 or pagegate_node_archive_erasure_overrun_seconds > 0
+        labels: { severity: warning }
+        annotations:
+          action: "Deleted data remains for longer than its bound. Repair the node's disk or the bucket, or add space."
       - alert: PagegateCertificateExpiring
         expr: >-
           pagegate_node_certificate_expiry_timestamp_seconds - time() < 60 * 86400

@@ -14,6 +14,7 @@ run_job() {
     # One build serves every suite. Each of their own would select other features, and compile the
     # dependencies again.
     build) cargo build --locked --workspace --lib --bins --tests --examples ;;
+    minio) scripts/install-minio.sh ;;
     drivers) install_drivers ;;
     oldest-sqlite-build) scripts/test-oldest-sqlite.sh --no-run ;;
     lints) scripts/lint.sh ;;

@@ -14,7 +14,8 @@ cd "$(dirname "$0")/.."
 build_jobs=() test_jobs=() packages=()
 for suite in "$@"; do
     case $suite in
-    rust | doctests) build_jobs+=(build) test_jobs+=("$suite") ;;
+    rust) build_jobs+=(build minio) test_jobs+=("$suite") ;;
+    doctests) build_jobs+=(build) test_jobs+=("$suite") ;;
     node | extension | chaos) build_jobs+=(build drivers) test_jobs+=("$suite") ;;
     oldest-sqlite) build_jobs+=("$suite-build") test_jobs+=("$suite") packages+=(libsqlite3-dev pkg-config) ;;
     lints) build_jobs+=("$suite") packages+=(shellcheck) ;;

@@ -20,6 +20,9 @@ const REQUEST_TIMEOUT: Duration = Duration::from_secs(30);
 const PROBE_KEY: &str = "probe";
 /// A read is repeated in case the damage happened on its way.
 const READ_ATTEMPT_COUNT: usize = 3;
+/// A directory leaves this fraction of its file system free, up to the second.
+const RESERVED_SPACE_DIVISOR: u64 = 10;
+const MAX_RESERVED_BYTES: u64 = 8 << 30;
 /// The most keys that S3 deletes in one request.
 const DELETE_BATCH_LENGTH: usize = 1000;
 
@@ -115,6 +118,11 @@ impl Archive {
     /// Writes `token` to the probe object, and returns the bucket's time.
     pub async fn write_probe(&self, token: u64) -> Result<SystemTime, ArchiveError> {
         self.write_object(PROBE_KEY, format!("{token:016x}\n").into()).await?;
+        self.read_probe_time().await
+    }
+
+    /// Returns the bucket's time at the last [`Self::write_probe`].
+    pub async fn read_probe_time(&self) -> Result<SystemTime, ArchiveError> {
         let metadata = run_request(&self.url, self.store.head(&PROBE_KEY.into())).await?;
         Ok(metadata.last_modified.into())
     }
@@ -131,6 +139,28 @@ impl Archive {
                     .to_owned(),
             }),
         }
+    }
+
+    /// Fails if the archive is a directory on a nearly full file system. Nodes may share that, and a
+    /// full archive must not make them refuse commits.
+    pub(crate) async fn check_free_space(&self) -> Result<(), ArchiveError> {
+        let ArchiveUrl::Directory(path) = self.url.clone() else { return Ok(()) };
+        let measure =
+            async { Ok(tokio::task::spawn_blocking(|| rustix::fs::statvfs(path)).await?) };
+        let space = run_request(&self.url, measure).await?;
+        let space = space.map_err(|error| build_unavailable_error(&self.url, &error))?;
+        let [free_bytes, total_bytes] =
+            [space.f_bavail, space.f_blocks].map(|it| it * space.f_frsize);
+        let reserved_bytes = (total_bytes / RESERVED_SPACE_DIVISOR).min(MAX_RESERVED_BYTES);
+        if free_bytes >= reserved_bytes {
+            return Ok(());
+        }
+        let reason = format!(
+            "its file system has {} MiB free, and the archive leaves {} MiB to other files",
+            free_bytes >> 20,
+            reserved_bytes >> 20
+        );
+        Err(ArchiveError::Unavailable { url: self.url.to_string(), reason })
     }
 
     pub(crate) async fn write_object(

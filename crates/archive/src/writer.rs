@@ -39,6 +39,7 @@ impl PartWriter {
     /// After an error the writer must be dropped.
     pub async fn flush(&mut self) -> Result<(), ArchiveError> {
         if !self.buffer.is_empty() {
+            self.archive.check_free_space().await?;
             let key = format!("{}.{}", self.stem, self.part);
             self.archive.write_object(&key, std::mem::take(&mut self.buffer).into()).await?;
             self.part += 1;

@@ -44,7 +44,11 @@ impl Footprint<'_> {
             EngineKind::Pagegate => {
                 let total_mib = (0..self.schedule.get_actor_count()).map(compute_size).sum::<f64>()
                     * SIZE_MARGIN;
-                let replica_count = if self.node_count > 0 { REPLICA_COUNT + usize::from(self.has_archive) } else { 0 };
+                let replica_count = if self.node_count > 0 {
+                    REPLICA_COUNT + usize::from(self.has_archive)
+                } else {
+                    0
+                };
                 let wal_mib = total_mib.clamp(MIN_WAL_MIB_PER_NODE, MAX_WAL_MIB_PER_NODE);
                 let store_mib =
                     total_mib * replica_count as f64 + wal_mib * f64::from(self.node_count);

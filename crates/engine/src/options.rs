@@ -16,6 +16,8 @@ pub struct StorageOptions {
     pub scrub_bytes_per_s: u64,
     /// The least time between the starts of two passes of the scrub.
     pub scrub_interval: Duration,
+    /// The time between two passes that rewrite the files with superseded or deleted bytes.
+    pub erasure_interval: Duration,
     /// The mean rate at which the node receives full copies, for a shard that it joins or restores.
     pub repair_bytes_per_s: NonZeroU64,
     /// The reads, writes and fsyncs that the disk allows. Group commits take what other work leaves.
@@ -46,6 +48,7 @@ impl Default for StorageOptions {
             checkpoint_interval: Duration::from_secs(60),
             scrub_bytes_per_s: 8 << 20,
             scrub_interval: Duration::from_secs(600),
+            erasure_interval: Duration::from_hours(72),
             repair_bytes_per_s: NonZeroU64::new(64 << 20).expect("it is not zero"),
             // What a general-purpose cloud disk allows by default.
             disk_operations_per_s: NonZeroU32::new(3000).expect("it is not zero"),
@@ -70,6 +73,8 @@ struct StorageTable {
     scrub_mib_per_s: Option<NonZeroU32>,
     #[serde(default, with = "humantime_serde")]
     scrub_interval: Option<Duration>,
+    #[serde(default, with = "humantime_serde")]
+    erasure_interval: Option<Duration>,
     repair_mib_per_s: Option<NonZeroU32>,
     reserved_disk_mib: Option<NonZeroU32>,
     disk_operations_per_s: Option<NonZeroU32>,
@@ -86,6 +91,13 @@ impl StorageOptions {
         self.reserved_disk_bytes / 4
     }
 
+    /// Returns whether an erasure follows the one that began at `last_start`. The disk records no
+    /// time, so each process begins one early: after an hour by default.
+    pub fn is_erasure_due(&self, last_start: Option<Duration>, now: Duration) -> bool {
+        let first_start = self.erasure_interval / 72;
+        now >= last_start.map_or(first_start, |start| start.saturating_add(self.erasure_interval))
+    }
+
     /// Overrides the defaults with the keys of `table`.
     pub fn from_table(table: toml::Table) -> Result<Self, String> {
         let table: StorageTable = table.try_into().map_err(|error| format!("{error}"))?;
@@ -98,6 +110,7 @@ impl StorageOptions {
             checkpoint_interval: table.checkpoint_interval.unwrap_or(defaults.checkpoint_interval),
             scrub_bytes_per_s: to_bytes(table.scrub_mib_per_s, defaults.scrub_bytes_per_s),
             scrub_interval: table.scrub_interval.unwrap_or(defaults.scrub_interval),
+            erasure_interval: table.erasure_interval.unwrap_or(defaults.erasure_interval),
             repair_bytes_per_s: NonZeroU64::new(to_bytes(table.repair_mib_per_s, 0))
                 .unwrap_or(defaults.repair_bytes_per_s),
             reserved_disk_bytes: to_bytes(table.reserved_disk_mib, defaults.reserved_disk_bytes),

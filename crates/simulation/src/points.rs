@@ -86,29 +86,35 @@ struct PointDriver {
 }
 
 impl Profile {
-    /// Returns the profile of `seed` within the failure model, with more commits.
+    /// Returns the profile of `seed` within the failure model, with more commits. Every other seed
+    /// also has frequent erasure passes.
     pub(crate) fn from_point_seed(seed: u64) -> Self {
         let mut profiles = (0..).map(|attempt| Self::from_seed(seed ^ (attempt << 48)));
         let mut profile =
             profiles.find(|it| !it.exceeds_failure_model).expect("the range is endless");
+        if seed.is_multiple_of(2) {
+            profile.storage.erasure_interval = Duration::from_secs(2);
+        }
         profile.action_weights.push((Action::Commit, 20));
         profile
     }
 }
 
 impl Simulation {
+    /// Takes a first point of which only `nodes` hear. Returns whether it is consistent.
+    pub fn take_point(&mut self, nodes: &[usize]) -> bool {
+        let mut driver = PointDriver::new(self);
+        driver.steps.extend(nodes.iter().map(|node| Step::Pause(NodeId(*node as u32))));
+        driver.steps.push(Step::Decide);
+        while !driver.steps.is_empty() {
+            driver.run_step(self);
+        }
+        driver.consistent_shard_count == self.map.shards.len()
+    }
+
     pub(crate) fn run_point_seed(&mut self) {
-        let mut driver = PointDriver {
-            map: self.map.clone(),
-            round: PauseRound::new(self.map.clone()),
-            paused_nodes: Vec::new(),
-            decision: None,
-            steps: Vec::new(),
-            archive: BTreeMap::new(),
-            cursors: BTreeMap::new(),
-            consistent_shard_count: 0,
-            loss_probability: self.random.draw_item(&[0.0, 0.05, 0.2]),
-        };
+        let mut driver = PointDriver::new(self);
+        driver.loss_probability = self.random.draw_item(&[0.0, 0.05, 0.2]);
         let max_burst_length = self.random.draw_item(&[1, 3, 10]);
         for _ in 0..2 * std::mem::replace(&mut self.profile.step_count, 1) {
             self.run_random_steps();
@@ -133,10 +139,29 @@ impl Simulation {
             (0..MAX_FINAL_POINT_COUNT).any(is_consistent),
             "no progress: no point is consistent"
         );
+        // The pins have ended, so the disks return to their bounds.
+        for node in 0..self.nodes.len() {
+            self.update_node(node, |core, _| core.expire_pins(Duration::MAX));
+        }
+        self.check_recovery();
     }
 }
 
 impl PointDriver {
+    fn new(simulation: &Simulation) -> Self {
+        Self {
+            map: simulation.map.clone(),
+            round: PauseRound::new(simulation.map.clone()),
+            paused_nodes: Vec::new(),
+            decision: None,
+            steps: Vec::new(),
+            archive: BTreeMap::new(),
+            cursors: BTreeMap::new(),
+            consistent_shard_count: 0,
+            loss_probability: 0.0,
+        }
+    }
+
     fn start_point(&mut self, simulation: &Simulation) {
         (self.map, self.round) = (simulation.map.clone(), PauseRound::new(simulation.map.clone()));
         (self.decision, self.consistent_shard_count) = (None, 0);

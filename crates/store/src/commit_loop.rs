@@ -66,6 +66,7 @@ pub struct CommitLoop {
     last_root_time: Duration,
     is_root_due: bool,
     budget: OperationBudget,
+    last_erasure_time: Option<Duration>,
 }
 
 impl CommitLoop {
@@ -81,6 +82,7 @@ impl CommitLoop {
             last_root_time: Duration::ZERO,
             is_root_due: false,
             budget: OperationBudget::new(options.disk_operations_per_s),
+            last_erasure_time: None,
         };
         commit_loop.update_path_check();
         commit_loop
@@ -112,6 +114,10 @@ impl CommitLoop {
         }
         if node.is_paused(now) {
             return false;
+        }
+        if node.is_erasure_due(self.last_erasure_time, now) {
+            self.last_erasure_time = Some(now);
+            self.wal.retire_segments();
         }
         let is_idle = now >= self.last_frame_time + IDLE_TIMEOUT;
         self.is_root_due = is_idle && self.wal.has_unrecorded_frames()

@@ -115,7 +115,8 @@ impl<'a> Coordinator<'a> {
         self.run_command(|_| Command::Stop).await?;
         self.hosts.set_loss_timeout(None);
         if let Some(store) = archived_store {
-            let start = SystemTime::UNIX_EPOCH + Duration::from_secs_f64(self.measurements.start_unix_s);
+            let start =
+                SystemTime::UNIX_EPOCH + Duration::from_secs_f64(self.measurements.start_unix_s);
             match store.describe_archive(start..start + self.schedule.workload.duration).await {
                 Ok(report) => self.measurements.archive = Some(report),
                 Err(error) => self.add_warning(format!("cannot list the archive: {error:#}")),

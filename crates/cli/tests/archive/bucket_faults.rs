@@ -1,11 +1,16 @@
-//! A bucket that is down, emptied or damaged stops no commit, and gives no wrong database.
+//! A bucket that is down, full, emptied or damaged stops no commit, and gives no wrong database.
 
 use std::fs;
+use std::process::Stdio;
 
 use pagegate_archive::{Archive, ArchiveError, PointId, PointSelector, Requirement};
+use tempfile::TempDir;
+use tokio::io::{AsyncBufReadExt, BufReader};
 
 use crate::http::{enable_node_metrics, fetch_metrics};
 use crate::points::{assert_ledger, read_ledger};
+use crate::support::await_with_timeout;
+use crate::support::command::{EXECUTABLE, Invocation};
 use crate::support::ledger::Ledger;
 use crate::{create_point, get_directory, list_files, start_cluster};
 
@@ -47,6 +52,30 @@ async fn an_outage_is_reported_and_the_next_point_has_its_commits() {
 
     fs::remove_dir_all(&directory).unwrap();
     assert_ledger(&create_point(&cluster, &archive).await, "room", 15).await;
+}
+
+/// The nodes run in a private mount namespace, whose archive is on a tmpfs that is 95% full.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_directory_leaves_the_last_of_its_file_system_to_the_nodes() {
+    let directory = TempDir::new().unwrap();
+    let script = r#"cd "$1" && mkdir small && mount -t tmpfs -o size=20m tmpfs small &&
+        head -c 19M /dev/zero >small/filler && exec "$0" cluster up --data-dir . --archive small"#;
+    let mut command = tokio::process::Command::new("unshare");
+    command.args(["--user", "--map-root-user", "--mount", "sh", "-c", script, EXECUTABLE]);
+    let up = command.arg(directory.path()).stdout(Stdio::piped()).kill_on_drop(true).spawn();
+    let mut up = up.expect("this test needs `unshare` from util-linux");
+    let mut lines = BufReader::new(up.stdout.take().unwrap()).lines();
+    await_with_timeout("the cluster", lines.next_line()).await.unwrap().unwrap();
+    let build =
+        |arguments| Invocation::new(arguments).with_cluster(&directory.path().join("cluster.toml"));
+
+    build(&["sql", "room", "--create"]).with_input("CREATE TABLE t (x);").expect_success().await;
+    build(&["history", "create-point"]).expect_failure("leaves 2 MiB to other files").await;
+    build(&["sql", "room"]).with_input("INSERT INTO t VALUES (1);").expect_success().await;
+    let path =
+        format!("/proc/{}/root{}/small/filler", up.id().unwrap(), directory.path().display());
+    fs::remove_file(path).unwrap();
+    build(&["history", "create-point"]).expect_success().await;
 }
 
 async fn read_room(

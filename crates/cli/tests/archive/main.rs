@@ -1,12 +1,15 @@
 //! The archive of real storage processes, in a directory. `archive_s3.rs` uses an S3 server.
 
 mod bucket_faults;
+mod catching_up;
 mod commands;
 mod consistency;
+mod erasure;
 #[path = "../operations/http.rs"]
 #[allow(dead_code, reason = "this test binary uses a part of the module")]
 mod http;
 mod points;
+mod retention;
 #[path = "../support/mod.rs"]
 mod support;
 

@@ -20,6 +20,7 @@ use pagegate_replication::instrumentation::count_branch;
 use pagegate_replication::replica::Replica;
 
 use super::debt::{Debt, is_outgrown};
+use super::erasure::Eraser;
 use super::inventory::Inventory;
 use super::space_limits::{Shortage, SpaceLimits};
 use crate::StorageOptions;
@@ -84,6 +85,7 @@ pub(super) struct Compactor {
     /// Whether a commit has ended since the due sweeps were last started.
     may_start_sweeps: bool,
     pub debt: Debt,
+    pub eraser: Eraser,
     /// Whether a merge of the last cleanup that is due on any disk did not fit this one.
     pub has_skipped_cleanup: bool,
     /// The least `usable_bytes` at which a merge that the last cleanup skipped would fit.
@@ -208,6 +210,9 @@ impl Compactor {
     ) {
         self.debt.sparse_bytes = 0;
         for (file, live_bytes) in files {
+            if sweep.sparse_files.contains(&file) {
+                continue;
+            }
             // A checkpoint moves the tails, whose space is accounted for already.
             let moved_bytes = if file.kind == FileKind::Tail { 0 } else { live_bytes };
             if sweep.moved_bytes + moved_bytes <= limits.cleanup_bytes {
@@ -227,6 +232,7 @@ impl Compactor {
         inventory: &Inventory,
         limits: SpaceLimits,
         allowed_share: f64,
+        options: &StorageOptions,
         now: Duration,
     ) {
         for kind in self.due_sweeps.clone().into_iter().rev() {
@@ -248,7 +254,10 @@ impl Compactor {
                 let range = (LOW_DISK_MIN_LIVE_PERCENT - MIN_LIVE_PERCENT) as f64;
                 let percent = LOW_DISK_MIN_LIVE_PERCENT - (range * allowed_share) as u64;
                 (self.has_skipped_cleanup, self.skipped_bytes) = (false, None);
-                self.select_sparse_files(&mut sweep, inventory.list_sparse_files(percent), limits);
+                let mut files = inventory.list_sparse_files(percent);
+                files.extend(self.eraser.start_cleanup(inventory, options, now));
+                self.select_sparse_files(&mut sweep, files, limits);
+                self.debt.sparse_bytes += self.eraser.count_merged_bytes();
                 self.debt.remove_empty_databases(inventory);
                 self.last_shortage = limits.shortage;
             }
@@ -278,7 +287,7 @@ impl Compactor {
         };
         let is_pressed = allowed_share < 1.0;
         if std::mem::take(&mut self.may_start_sweeps) {
-            self.start_sweeps(inventory, limits, allowed_share, now);
+            self.start_sweeps(inventory, limits, allowed_share, options, now);
         }
         let running_count = self.sweeps.values().filter(|sweep| sweep.is_running).count();
         if running_count >= if limits.shortage >= Shortage::Scarce { 1 } else { MAX_JOB_COUNT } {
@@ -300,8 +309,9 @@ impl Compactor {
             let is_usable = replica.get_log(id).is_some_and(|log| {
                 !log.pages.is_damaged() && log.pages.copy_number == entry.copy_number
             });
-            let needs_base =
-                kind == SweepKind::Cleanup && is_outgrown(entry, options, allowed_share);
+            let needs_base = kind == SweepKind::Cleanup
+                && (is_usable && self.eraser.needs_base(id, entry)
+                    || is_outgrown(entry, options, allowed_share));
             let base_bytes = estimate_base_bytes(entry);
             self.largest_seen_base_bytes = self.largest_seen_base_bytes.max(base_bytes);
             let base_limit_bytes = match entry.layers.first().filter(|_| needs_base) {

@@ -27,6 +27,12 @@ const OVERDUE_FAN_IN_FACTOR: usize = 3;
 /// The merged bytes for which each byte of a checkpoint waits, for each allowance of excess debt.
 const MERGED_BYTES_PER_FOLDED_BYTE: f64 = 4.0;
 
+/// Returns whether the layers of `entry` may hold superseded bytes.
+pub(super) fn can_shrink(entry: &Entry) -> bool {
+    let page_count = count_pages(entry.base.file_size);
+    entry.layers.len() > 1 || entry.layers.iter().any(|base| base.last_page_index >= page_count)
+}
+
 /// Returns whether the layers of `entry` hold so much superseded data that a new base is due, if
 /// they may hold `allowed_share` of the usual amount.
 pub(super) fn is_outgrown(entry: &Entry, options: &StorageOptions, allowed_share: f64) -> bool {
@@ -36,9 +42,7 @@ pub(super) fn is_outgrown(entry: &Entry, options: &StorageOptions, allowed_share
     let sixty_fourths = 8 + (base.extent.checksum ^ base.extent.file.number) % 49;
     let allowance = entry.base.file_size * sixty_fourths / 64 + options.layer_slack_bytes;
     let limit = entry.base.file_size + (allowance as f64 * allowed_share) as u64;
-    let can_shrink =
-        entry.layers.len() > 1 || base.last_page_index >= count_pages(entry.base.file_size);
-    can_shrink && entry.count_layer_bytes() > limit
+    can_shrink(entry) && entry.count_layer_bytes() > limit
 }
 
 fn compute_debt_bytes(entry: &Entry, options: &StorageOptions) -> u64 {

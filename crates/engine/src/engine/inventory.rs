@@ -103,6 +103,10 @@ impl Inventory {
         self.guard.clone()
     }
 
+    pub fn get_last_file_number(&self) -> u64 {
+        self.last_file_number
+    }
+
     pub fn allocate_number(&mut self) -> u64 {
         self.last_file_number += 1;
         self.last_file_number

@@ -12,6 +12,7 @@ mod checkpoint;
 mod commit;
 mod compaction;
 mod debt;
+mod erasure;
 mod inventory;
 mod job;
 mod open;
@@ -143,6 +144,11 @@ impl Engine {
     /// Returns the size of all layers and tails.
     pub fn count_stored_bytes(&self) -> u64 {
         self.inventory.count_live_bytes()
+    }
+
+    /// Returns the time before which superseded bytes have left the page store.
+    pub fn get_erased_time(&self) -> Duration {
+        self.compactor.eraser.completed_start_time
     }
 
     pub fn get_disk_error(&self) -> Option<String> {

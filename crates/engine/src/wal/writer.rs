@@ -43,6 +43,8 @@ pub struct WalWriter {
     /// The segments that `root` does not list.
     free_segments: VecDeque<FreeSegment>,
     next_number: u64,
+    /// The segments below this number are removed and not reused.
+    retired_number: u64,
 }
 
 impl WalWriter {
@@ -75,6 +77,7 @@ impl WalWriter {
             segment,
             free_segments: VecDeque::new(),
             next_number: numbers.union(&used).last().map_or(0, |number| number + 1),
+            retired_number: 0,
         };
         writer.write_root()?;
         numbers.difference(&used).for_each(|number| writer.add_free_segment(*number));
@@ -110,7 +113,10 @@ impl WalWriter {
         entry_count: u32,
         frame: &mut Vec<u8>,
     ) -> Result<(), StorageError> {
-        let has_space = |extent: Extent| extent.end.offset < self.segment_bytes.max(1);
+        let has_space = |extent: Extent| {
+            extent.end.offset < self.segment_bytes.max(1)
+                && extent.segment_number >= self.retired_number
+        };
         if !self.root.open_extent.is_some_and(has_space) {
             self.open_next_segment(first_lsn)?;
         }
@@ -144,7 +150,8 @@ impl WalWriter {
 
     fn open_next_segment(&mut self, first_lsn: u64) -> Result<(), StorageError> {
         let (segment_number, file) = loop {
-            let Some(&FreeSegment { number, .. }) = self.free_segments.front() else {
+            let index = self.free_segments.iter().position(|it| it.number >= self.retired_number);
+            let Some((index, number)) = index.map(|it| (it, self.free_segments[it].number)) else {
                 let file = self.directory.create_direct(&format_segment_name(self.next_number))?;
                 self.directory.sync()?;
                 self.next_number += 1;
@@ -153,12 +160,12 @@ impl WalWriter {
             match self.directory.open_direct(&format_segment_name(number)) {
                 Ok(file) => {
                     count_branch("wal: segment recycled");
-                    self.free_segments.pop_front();
+                    self.free_segments.remove(index);
                     break (number, file);
                 }
                 Err(StorageError::Damaged(error)) => {
                     tracing::warn!(error, "an unused WAL segment is skipped");
-                    self.free_segments.pop_front();
+                    self.free_segments.remove(index);
                 }
                 Err(error) => return Err(error),
             }
@@ -168,6 +175,17 @@ impl WalWriter {
         self.root.closed_extents.extend(self.root.open_extent.replace(extent));
         (self.segment, self.is_root_dirty) = (Some(Arc::new(file)), true);
         Ok(())
+    }
+
+    /// Replaces each segment once a checkpoint covers it. Reuse overwrites only a part of its frames,
+    /// and an idle node reuses none.
+    pub fn retire_segments(&mut self) {
+        self.retired_number = self.next_number;
+    }
+
+    fn is_open_segment_retired(&self, checkpoint_lsn: u64) -> bool {
+        let extent = self.root.open_extent.filter(|extent| extent.end.lsn <= checkpoint_lsn);
+        extent.is_some_and(|extent| extent.segment_number < self.retired_number)
     }
 
     fn add_free_segment(&mut self, number: u64) {
@@ -181,7 +199,9 @@ impl WalWriter {
         let lengths = self.free_segments.iter().map(|segment| segment.length);
         let max_bytes = if is_disk_low { 0 } else { MAX_FREE_SEGMENT_COUNT * segment_bytes };
         // A frame can be far longer than a segment, as for the copy of a large database.
-        lengths.clone().position(|length| length > 2 * segment_bytes).or_else(|| {
+        let is_surplus =
+            |it: &FreeSegment| it.length > 2 * segment_bytes || it.number < self.retired_number;
+        self.free_segments.iter().position(is_surplus).or_else(|| {
             let free_bytes: u64 = lengths.map(|length| length.max(segment_bytes)).sum();
             (free_bytes > max_bytes).then_some(0)
         })
@@ -189,19 +209,23 @@ impl WalWriter {
 
     /// Returns whether [`Self::trim`] or [`Self::remove_surplus_segments`] has anything to do.
     pub fn needs_trim(&self, checkpoint_lsn: u64, is_disk_low: bool) -> bool {
-        checkpoint_lsn > self.root.trimmed_lsn || self.find_surplus_segment(is_disk_low).is_some()
+        checkpoint_lsn > self.root.trimmed_lsn
+            || self.is_open_segment_retired(checkpoint_lsn)
+            || self.find_surplus_segment(is_disk_low).is_some()
     }
 
     /// Drops the extents below `checkpoint_lsn`, the start of a durable checkpoint's anchor.
     pub fn trim(&mut self, checkpoint_lsn: u64, is_disk_low: bool) -> Result<(), StorageError> {
-        if checkpoint_lsn > self.root.trimmed_lsn {
-            (self.root.trimmed_lsn, self.is_root_dirty) = (checkpoint_lsn, true);
+        let is_retired = self.is_open_segment_retired(checkpoint_lsn);
+        if checkpoint_lsn > self.root.trimmed_lsn || is_retired {
+            self.root.trimmed_lsn = self.root.trimmed_lsn.max(checkpoint_lsn);
+            self.is_root_dirty = true;
             let is_covered = |extent: &mut Extent| extent.end.lsn <= checkpoint_lsn;
             // An idle node would otherwise keep a full segment, with a last frame of any length.
             let is_full = |extent: &Extent| extent.end.offset >= self.segment_bytes.max(1);
             // A whole segment can exceed the reserve, and opens add frames however full the disk is.
             let must_end = |extent: &mut Extent| {
-                is_covered(extent) && is_full(extent)
+                is_covered(extent) && (is_full(extent) || is_retired)
                     || is_disk_low && extent.end.offset > self.low_disk_segment_bytes
             };
             if let Some(extent) = self.root.open_extent.take_if(must_end) {

@@ -22,7 +22,20 @@ const MODEL_CHECKED_BUGS: [Bug; 2] = [Bug::AdoptOtherIncarnation, Bug::AcceptSec
 fn get_detection(bug: Bug) -> (&'static str, Option<fn()>) {
     const LOST_WRITE: &str = "durable write lost";
     match bug {
-        Bug::VoteDuringPause | Bug::CountTimedOutMember | Bug::CountLateMember | Bug::CountUnrecoveredMember | Bug::ReadOneMember | Bug::TakeLowestHead | Bug::TakeDeclaredHead | Bug::AcceptFoldedHead | Bug::ChainOnUndeclaredRecords | Bug::ShareListCursor | Bug::ReplaceWithLowerRank => (WRONG_POINT, None),
+        Bug::VoteDuringPause
+        | Bug::CountTimedOutMember
+        | Bug::CountLateMember
+        | Bug::ReadOneMember
+        | Bug::TakeLowestHead
+        | Bug::TakeDeclaredHead
+        | Bug::AcceptFoldedHead
+        | Bug::ChainOnUndeclaredRecords
+        | Bug::ShareListCursor
+        | Bug::ReplaceWithLowerRank => (WRONG_POINT, None),
+        Bug::CountUnrecoveredMember => (
+            WRONG_POINT,
+            Some(restarts::a_node_does_not_count_for_a_point_between_its_summaries_and_its_copy),
+        ),
         Bug::SkipFence
         | Bug::ResolveAtOneAck
         | Bug::AdoptLongestLog

@@ -102,6 +102,19 @@ pub fn a_node_does_not_vote_between_its_summaries_and_its_copy() {
 }
 
 #[test]
+pub fn a_node_does_not_count_for_a_point_between_its_summaries_and_its_copy() {
+    let (mut simulation, session) = start_cluster();
+    set_host_links(&mut simulation, 0, &[C], LinkMode::Drop);
+    simulation.write_durably(session, Write::Small);
+    simulation.crash_host(0);
+    simulation.replace_disk(B, None);
+    simulation.start_node(B);
+    hold_copies(&mut simulation, B);
+    assert!(!simulation.take_point(&[B, C]));
+    assert!(simulation.take_point(&[A, C]));
+}
+
+#[test]
 fn a_shard_is_unavailable_while_its_second_member_copies_a_database() {
     let (mut simulation, _) = start_cluster();
     simulation.replace_disk(B, None);

@@ -1,4 +1,4 @@
-//! A node's part in a point: the pause, and the pins of its heads.
+//! A node's part in the history: the pause, the pins of a point's heads, and erasure.
 
 use std::time::Duration;
 
@@ -40,6 +40,17 @@ impl Node {
     /// See [`Pins::release_shard`].
     pub fn release_pins(&mut self, shard: ShardId, ends_reservations: bool) -> Pins {
         self.engine.checkpointer.pins.release_shard(&self.replica, shard, ends_reservations)
+    }
+
+    pub(crate) fn is_erasure_due(&self, last_start: Option<Duration>, now: Duration) -> bool {
+        self.options.is_erasure_due(last_start, now)
+    }
+
+    /// Returns for how long superseded bytes may have been on the disk beyond the bound: two erasure
+    /// intervals, and a third of one for the pass. That is seven days by default.
+    pub fn compute_erasure_overrun(&self, now: Duration) -> Duration {
+        let bound = self.options.erasure_interval.saturating_mul(7) / 3;
+        now.saturating_sub(self.engine.get_erased_time()).saturating_sub(bound)
     }
 
     /// The driver calls it about once a second.

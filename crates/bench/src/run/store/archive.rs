@@ -27,7 +27,10 @@ impl Store {
     pub async fn take_first_point(&self) -> Result<bool> {
         let has_archive = self.admin.get_archive_status().await?.1.url.is_some();
         if has_archive {
-            self.admin.create_point(POINT_TIMEOUT).await.context("the first point of the archive")?;
+            self.admin
+                .create_point(POINT_TIMEOUT)
+                .await
+                .context("the first point of the archive")?;
         }
         Ok(has_archive)
     }
@@ -41,7 +44,8 @@ impl Store {
         // A point is the newest until its successor is complete.
         let ends = consistent.iter().skip(1).map(|it| it.completion_time).chain([interval.end]);
         let ages = consistent.iter().zip(ends).filter(|(_, end)| *end >= interval.start);
-        let ages = ages.map(|(point, end)| end.duration_since(point.summary.time).unwrap_or_default());
+        let ages =
+            ages.map(|(point, end)| end.duration_since(point.summary.time).unwrap_or_default());
         Ok(ArchiveReport {
             point_count: completed.clone().count(),
             inconsistent_count: completed.filter(|it| !it.summary.is_consistent).count(),

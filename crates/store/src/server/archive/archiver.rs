@@ -15,7 +15,7 @@ use pagegate_archive::{
     Archive, ArchiveError, Coverage, Entry, LayerWriter, Manifest, PointId, Tier, WriterId,
 };
 use pagegate_engine::SliceCursor;
-use pagegate_protocol::{ListPage, NodeId};
+use pagegate_protocol::{ListPage, NodeId, Position};
 use pagegate_replication::points::{HeadRequest, PausedMember, SavedLog, Selection, select_heads};
 use parking_lot::Mutex;
 use tokio::sync::OnceCell;
@@ -28,9 +28,7 @@ use super::service::{CALL_TIMEOUT, CallError};
 use super::shard_state::ShardState;
 use crate::server::Server;
 
-/// No database is started this long after the assignment, which bounds the age of pins and points.
-const TIME_BUDGET: Duration = Duration::from_secs(45);
-/// The reason of a shard for which that time was too short.
+/// The reason of a shard for which the assignment's budget was too short.
 pub(super) const CATCHING_UP: &str = "it has more changes than one point can copy";
 /// The shards whose chains are read, or whose layers are written, at once.
 const SHARD_CONCURRENCY: usize = 8;
@@ -71,7 +69,7 @@ pub(super) async fn archive_shards(
     let archiver = Archiver {
         archive: server.open_archive().await?,
         point: assignment.point,
-        deadline: now + TIME_BUDGET,
+        deadline: now + assignment.budget,
         unreachable_nodes: Mutex::default(),
         bytes_per_s: f64::from(service.get_options()?.write_mib_per_s.get()) * f64::from(1 << 20),
         next_database_time: Mutex::new(now),
@@ -306,7 +304,11 @@ impl Archiver {
                 break;
             }
             let mut result = self.copy_changes(&mut output, request, source).await?;
-            for other in assigned.config.iter_nodes().filter(|node| *node != source) {
+            // A log contradicts the archive only after a loss beyond the failure model. A full copy
+            // then lets the shard continue.
+            let full_copy = (HeadRequest { since: Position::default(), ..request }, source);
+            let others = assigned.config.iter_nodes().filter(|node| *node != source);
+            for (request, other) in others.map(|node| (request, node)).chain([full_copy]) {
                 if let Err(first_error) = result {
                     result =
                         self.copy_changes(&mut output, request, other).await?.or(Err(first_error));

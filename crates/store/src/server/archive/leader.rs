@@ -29,9 +29,10 @@ const POLL_INTERVAL: Duration = Duration::from_millis(100);
 const MIN_RETRY_DELAY: Duration = Duration::from_secs(1);
 /// An archiver ends by itself soon after its time budget, unless one large database meets a slow bucket.
 const ASSIGNMENT_TIMEOUT: Duration = Duration::from_secs(600);
-/// The work for a periodic point is spread over this share of the interval, up to the second.
-const PACED_SHARE: f64 = 0.4;
-const MAX_PACED_DURATION: Duration = Duration::from_secs(25);
+/// An archiver gets three quarters of the interval, within these limits. The work for a periodic point
+/// is spread over half of that.
+const MIN_TIME_BUDGET: Duration = Duration::from_secs(5);
+const MAX_TIME_BUDGET: Duration = Duration::from_secs(45);
 
 /// The shards whose chains are damaged, so that their next layer must hold every database.
 pub(super) type DamagedShards = Mutex<BTreeSet<ShardId>>;
@@ -39,7 +40,7 @@ pub(super) type DamagedShards = Mutex<BTreeSet<ShardId>>;
 /// Never returns.
 pub(super) async fn lead_when_elected(server: &Arc<Server>) {
     let Some(options) = &server.archive.options else { return std::future::pending().await };
-    let (damaged_shards, attempts) = (DamagedShards::default(), watch::Sender::new(()));
+    let (damaged_shards, attempts) = (DamagedShards::default(), watch::Sender::new(false));
     tokio::join!(
         take_points(server, options, &damaged_shards, &attempts),
         maintain_archive(server, options, &damaged_shards, attempts.subscribe()),
@@ -50,7 +51,7 @@ async fn take_points(
     server: &Arc<Server>,
     options: &ArchiveOptions,
     damaged_shards: &DamagedShards,
-    attempts: &watch::Sender<()>,
+    attempts: &watch::Sender<bool>,
 ) {
     let service = &server.archive;
     let (mut due_time, mut retry_delay) = (Instant::now(), MIN_RETRY_DELAY);
@@ -69,11 +70,7 @@ async fn take_points(
         if requests.is_empty() && start < due_time {
             continue;
         }
-        let duration = match requests.is_empty() {
-            true => options.interval.mul_f64(PACED_SHARE).min(MAX_PACED_DURATION),
-            false => Duration::ZERO,
-        };
-        let result = take_point(server, options, duration, damaged_shards).await;
+        let result = take_point(server, options, !requests.is_empty(), damaged_shards).await;
         let problem = result.as_ref().map_or_else(|it| Some(it.clone()), |it| it.problem.clone());
         let is_catching_up = result.as_ref().is_ok_and(|result| result.is_catching_up);
         (due_time, retry_delay) = match problem {
@@ -83,7 +80,7 @@ async fn take_points(
         };
         record_point(server, start, result.is_ok(), problem);
         requests.into_iter().for_each(|sender| drop(sender.send(result.clone())));
-        attempts.send_replace(());
+        attempts.send_replace(result.is_ok());
     }
 }
 
@@ -117,7 +114,7 @@ fn record_ages(server: &Server, manifests: &[StoredManifest], now: SystemTime) {
 async fn take_point(
     server: &Arc<Server>,
     options: &ArchiveOptions,
-    duration: Duration,
+    is_urgent: bool,
     damaged_shards: &DamagedShards,
 ) -> Result<PointResult, String> {
     let (archive, probe_token) = (server.open_archive().await?, rand::random());
@@ -135,9 +132,12 @@ async fn take_point(
     let pause = pause_nodes(server).await;
     let mut shards = build_parent_shards(&pause, parent.as_ref(), &damaged_shards.lock());
     let parent = parent.map(|parent| parent.summary);
+    let budget = (options.interval * 3 / 4).clamp(MIN_TIME_BUDGET, MAX_TIME_BUDGET);
+    let duration = if is_urgent { Duration::ZERO } else { budget.min(options.interval) / 2 };
     let calls = assign_shards(&pause, &shards).into_iter().map(|(node, shards)| async move {
         let ids: Vec<_> = shards.iter().map(|assigned| assigned.shard).collect();
-        let message = Message::Archive(Assignment { point, probe_token, parent, duration, shards });
+        let message =
+            Message::Archive(Assignment { point, probe_token, parent, duration, budget, shards });
         let results = match server.call_while_responsive(node, message, ASSIGNMENT_TIMEOUT).await {
             Ok(Response::Archived(results)) if results.len() == ids.len() => Ok(results),
             Ok(_) => Err(UNEXPECTED_RESPONSE.to_owned()),

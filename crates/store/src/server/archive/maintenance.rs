@@ -3,7 +3,7 @@
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
-use std::time::{Duration, SystemTime};
+use std::time::{Duration, Instant, SystemTime};
 
 use futures_util::future::join_all;
 use pagegate_archive::{Archive, Manifest, PointId, PointSummary, Tier, WriterId, select_merge};
@@ -14,6 +14,7 @@ use tokio::sync::watch;
 use super::leader::DamagedShards;
 use super::message::{Message, Response, UNEXPECTED_RESPONSE};
 use super::options::ArchiveOptions;
+use super::service::CallError;
 use crate::server::Server;
 
 const SHARD_TIMEOUT: Duration = Duration::from_hours(2);
@@ -22,25 +23,28 @@ const MAX_ATTEMPT_COUNT: usize = 2;
 /// A collection follows each merge, and happens this often without one.
 const COLLECTION_INTERVAL: Duration = Duration::from_mins(75);
 
-/// What this process has collected, by the bucket's clock.
+/// What this process has collected.
 #[derive(Default)]
 struct Collections {
-    last_time: Option<SystemTime>,
+    last_time: Option<Instant>,
     /// The oldest and the newest daily point at the last collection of snapshots.
     daily_points: Option<(PointId, PointId)>,
 }
 
-/// Runs after each attempt to take a point, and never returns.
+/// Runs after each of the `attempts` to take a point, whose value says whether it was complete. It
+/// never returns.
 pub(super) async fn maintain_archive(
     server: &Arc<Server>,
     options: &ArchiveOptions,
     damaged_shards: &DamagedShards,
-    mut attempts: watch::Receiver<()>,
+    mut attempts: watch::Receiver<bool>,
 ) {
     let mut collections = Collections::default();
     loop {
         attempts.changed().await.expect("the sender outlives this call");
-        let result = maintain_once(server, options, damaged_shards, &mut collections).await;
+        let has_new_point = *attempts.borrow_and_update();
+        let result =
+            maintain_once(server, options, damaged_shards, has_new_point, &mut collections).await;
         let mut report = server.archive.report.lock();
         match result {
             Ok(false) => {}
@@ -59,24 +63,26 @@ async fn maintain_once(
     server: &Arc<Server>,
     options: &ArchiveOptions,
     damaged_shards: &DamagedShards,
+    has_new_point: bool,
     collections: &mut Collections,
 ) -> Result<bool, String> {
     // The attempt to take a point has reported a bucket that does not answer.
     let Ok(archive) = server.open_archive().await else { return Ok(false) };
     let Ok(manifests) = archive.list_manifests().await else { return Ok(false) };
     let Ok(Some(newest)) = archive.read_parent(&manifests).await else { return Ok(false) };
-    let now =
-        manifests.iter().map(|manifest| manifest.completion_time).max().expect("one was read");
-    let tier = select_merge(&manifests, &newest, now);
-    let last_time = *collections.last_time.get_or_insert(now);
-    if tier.is_none() && now < last_time + COLLECTION_INTERVAL {
+    let Ok(now) = archive.read_probe_time().await else { return Ok(false) };
+    // A merge into a bucket that takes no manifest would only leave garbage.
+    let tier = select_merge(&manifests, &newest, now).filter(|_| has_new_point);
+    let age = now.duration_since(manifests[0].completion_time).unwrap_or_default();
+    let is_recent = collections.last_time.is_some_and(|time| time.elapsed() < COLLECTION_INTERVAL);
+    if tier.is_none() && (is_recent || age < options.retention.minute) {
         return Ok(false);
     }
     let merge_result = match tier {
         Some(tier) => merge_point(server, &archive, newest, tier, damaged_shards).await,
         None => Ok(()),
     };
-    collections.last_time = Some(now);
+    collections.last_time = Some(Instant::now());
     let collection_result = collect_garbage(server, options, archive, now, collections).await;
     merge_result.and(collection_result).map(|()| true)
 }
@@ -91,17 +97,21 @@ async fn distribute_calls(
     let mut remaining = VecDeque::from(messages);
     let map = server.node.get_map();
     let mut nodes: Vec<_> = map.nodes.iter().map(|node| node.id).collect();
-    for _ in 0..MAX_ATTEMPT_COUNT {
+    for attempt in 1..=MAX_ATTEMPT_COUNT {
         let (queue, failed) = (&Mutex::new(remaining), &Mutex::new(VecDeque::new()));
         let work = |node| async move {
             while server.get_controller().is_leader() {
                 let Some((shard, build_message)) = queue.lock().pop_front() else { break };
                 let result =
                     server.call_while_responsive(node, build_message(), SHARD_TIMEOUT).await;
-                let has_failed = result.is_err();
+                // A node that fails quickly would take every shard. In the last attempt, the shards
+                // that fail everywhere must not stop the nodes.
+                let must_stop = match &result {
+                    Err(CallError::Refused(_)) => attempt < MAX_ATTEMPT_COUNT,
+                    result => result.is_err(),
+                };
                 results.lock().insert(shard, result.map_err(|error| error.to_string()));
-                if has_failed {
-                    // A node that fails quickly would otherwise take every shard.
+                if must_stop {
                     failed.lock().push_back((shard, build_message));
                     return None;
                 }

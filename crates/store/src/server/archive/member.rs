@@ -1,6 +1,7 @@
 //! What a member does for the archivers of its shards. Each lock of the node is short.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
 use pagegate_archive::{Version, compute_digest};
@@ -28,11 +29,13 @@ pub(super) fn pause_node(server: &Server, timeout: Duration) -> PauseReply {
     server.update_node(|node, now| node.pause(timeout.min(MAX_PAUSE), now)).0
 }
 
-/// Never returns.
+/// Also samples the erasure overrun. Never returns.
 pub(super) async fn expire_pins_periodically(server: &Server) {
     loop {
         tokio::time::sleep(EXPIRY_INTERVAL).await;
-        drop(server.update_node(|node, now| node.expire_pins(now)));
+        let (_pins, overrun) = server
+            .update_node(|node, now| (node.expire_pins(now), node.compute_erasure_overrun(now)));
+        server.archive.erasure_overrun_s.store(overrun.as_secs(), Relaxed);
         server.archive.open_pins.lock().retain(|_, (_, time)| time.elapsed() < OPEN_PIN_TIMEOUT);
     }
 }

@@ -99,6 +99,8 @@ pub(super) struct Assignment {
     pub parent: Option<PointSummary>,
     /// The time over which the work is spread. It is zero if an operator waits.
     pub duration: Duration,
+    /// No database is started after this time, which bounds the age of pins and of points.
+    pub budget: Duration,
     /// In the order in which they are archived.
     pub shards: Vec<AssignedShard>,
 }

@@ -1,4 +1,4 @@
-//! The archive's metrics. Only the leader has the gauges.
+//! The metrics of erasure and of the archive. Only the leader has the archive's gauges.
 
 use std::sync::atomic::Ordering::Relaxed;
 
@@ -8,6 +8,12 @@ use super::ArchiveService;
 
 impl ArchiveService {
     pub fn add_metrics(&self, exposition: &mut Exposition) {
+        let help = "How long deleted data may have outlived the erasure bound on this disk";
+        exposition.add_gauge(
+            "erasure_overrun_seconds",
+            help,
+            self.erasure_overrun_s.load(Relaxed) as f64,
+        );
         let Some(options) = &self.options else { return };
         let report = self.report.lock();
         for (name, help, value) in [

@@ -63,6 +63,7 @@ pub(in crate::server) struct ArchiveService {
     /// Whether an operator waits for the current assignment.
     pub(super) is_urgent: AtomicBool,
     pub(super) written_bytes: AtomicU64,
+    pub(super) erasure_overrun_s: AtomicU64,
     /// The operators that wait for the leader's next point.
     pub(super) point_requests: Mutex<Vec<oneshot::Sender<Result<PointResult, String>>>>,
     pub(super) point_request: Notify,
@@ -100,6 +101,7 @@ impl ArchiveService {
             shard_states: Mutex::default(),
             is_urgent: AtomicBool::new(false),
             written_bytes: AtomicU64::new(0),
+            erasure_overrun_s: AtomicU64::new(0),
             point_requests: Mutex::default(),
             point_request: Notify::new(),
             report: Mutex::default(),

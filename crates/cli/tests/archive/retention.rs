@@ -1,0 +1,118 @@
+//! Merges, expiry and erasure on running nodes. The bucket's clock is the files' modification time,
+//! so a test advances it by making the manifests older.
+
+use std::fs::{self, File};
+use std::time::Duration;
+
+use pagegate_archive::{Archive, PointSelector, Requirement, Tier};
+
+use crate::points::{assert_ledger, open_point, read_ledger};
+use crate::support::ledger::Ledger;
+use crate::support::{TestCluster, wait_until};
+use crate::{create_point, get_directory, list_files, start_cluster};
+
+const SECRETS: [&str; 2] = ["secret-of-a-deleted-database", "secret-of-a-deleted-row"];
+
+/// Takes a point `hour_count` hours later, and waits for its merge into `tier`.
+async fn advance_clock(cluster: &TestCluster, archive: &Archive, hour_count: u64, tier: Tier) {
+    // The probe has the bucket's time, so a merge sees no age until the next point rewrites it.
+    let directory = get_directory(archive);
+    let [manifests, probe] = ["points", "probe"].map(|name| list_files(&directory.join(name)));
+    for path in probe.into_iter().chain(manifests) {
+        // The collector may still be deleting.
+        if let Ok(file) = File::open(path) {
+            let time = file.metadata().unwrap().modified().unwrap();
+            file.set_modified(time - Duration::from_hours(hour_count)).unwrap();
+        }
+    }
+    let id = create_point(cluster, archive).await.get_summary().id;
+    wait_until("the point is merged", async || {
+        let points = archive.list_points().await.unwrap();
+        points.iter().any(|point| (point.summary.id, point.summary.tier) == (id, tier))
+    })
+    .await;
+}
+
+/// Waits until the archive knows every commit to be durable. That takes seconds, which are days here.
+async fn wait_until_declared(cluster: &TestCluster, archive: &Archive) {
+    wait_until("no archived record is undeclared", async || {
+        tokio::time::sleep(Duration::from_millis(200)).await;
+        let summary = create_point(cluster, archive).await.get_summary();
+        let manifest = archive.read_manifest(&summary).await.unwrap();
+        let mut is_declared = true;
+        for (shard, chain) in manifest.map.iter_shards().zip(&manifest.shards) {
+            let chain = archive.read_chain(shard, &chain.layers).await.unwrap();
+            is_declared &= chain.iter_entries().all(|(_, entry)| entry.undeclared.is_none());
+        }
+        is_declared
+    })
+    .await;
+}
+
+fn contains_text(archive: &Archive, text: &str) -> bool {
+    let contents = list_files(&get_directory(archive)).into_iter().flat_map(fs::read);
+    contents.into_iter().any(|bytes| bytes.windows(text.len()).any(|it| it == text.as_bytes()))
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn points_are_merged_and_expire_and_deleted_data_is_gone_after_32_days() {
+    let (cluster, archive) = start_cluster(|options| options.shard_count = 2).await;
+    let host = cluster.connect_host().await;
+    let (mut busy, mut idle) =
+        (Ledger::create(&host, "busy").await, Ledger::create(&host, "idle").await);
+    idle.commit_durably(20).await;
+    for (name, secret) in ["deleted", "edited"].into_iter().zip(SECRETS) {
+        cluster
+            .run_sql(name, &format!("CREATE TABLE t (x); INSERT INTO t VALUES ('{secret}');"))
+            .await;
+    }
+    wait_until_declared(&cluster, &archive).await;
+    let mut history = Vec::new();
+    for (hour_count, tier) in [(1, Tier::Hourly), (1, Tier::Hourly), (22, Tier::Daily)] {
+        for _ in 0..3 {
+            busy.commit_durably(4).await;
+            history
+                .push((create_point(&cluster, &archive).await.get_summary().id, busy.commit_count));
+        }
+        advance_clock(&cluster, &archive, hour_count, tier).await;
+        history.push((
+            archive.list_points().await.unwrap().pop().unwrap().summary.id,
+            busy.commit_count,
+        ));
+    }
+    cluster.build_command(&["delete", "deleted"]).expect_success().await;
+    cluster
+        .run_sql("edited", "PRAGMA secure_delete = ON; DELETE FROM t; PRAGMA secure_delete = OFF;")
+        .await;
+    wait_until_declared(&cluster, &archive).await;
+    let first_id = history[0].0;
+
+    for day in 1..=32 {
+        assert!(
+            SECRETS.iter().all(|secret| contains_text(&archive, secret)) || day == 32,
+            "day {day}"
+        );
+        busy.commit_durably(1).await;
+        advance_clock(&cluster, &archive, 24, Tier::Daily).await;
+        history.push((
+            archive.list_points().await.unwrap().pop().unwrap().summary.id,
+            busy.commit_count,
+        ));
+    }
+    let is_erased = async || !SECRETS.iter().any(|secret| contains_text(&archive, secret));
+    wait_until("the deleted data is erased", is_erased).await;
+
+    wait_until("31 daily points remain", async || archive.list_points().await.unwrap().len() == 31)
+        .await;
+    for (id, count) in &history[history.len() - 31..] {
+        let point = open_point(&archive, *id).await;
+        assert_ledger(&point, "busy", *count).await;
+        assert_ledger(&point, "idle", 20).await;
+        assert_eq!(read_ledger(&point, "deleted", 0..=0).await, Ok(None));
+    }
+    let expired = archive.find_point(&PointSelector::Id(first_id), Requirement::Consistent).await;
+    assert!(expired.err().unwrap().to_string().contains("has expired"));
+    // One for each day of `busy`, and one for each of `idle` and `edited`.
+    let count_snapshots = || list_files(&get_directory(&archive).join("snapshots")).len();
+    wait_until("the other snapshots are deleted", async || count_snapshots() == 31 + 2).await;
+}

@@ -1,0 +1,81 @@
+# The archive and its consistent points
+
+## Problem
+
+The only backup was an export of each database at another time. Restoring it lost payments between rooms, and nothing could be rolled back.
+A point must have every ticket that resolved before one instant and no later commit, must cost at most 20% of the nodes' CPU and 2 ms of p99 at peak
+load, and must be at most two minutes old.
+
+## The instant
+
+Records carry no time. In a model, host timestamps gave no consistent point even with exact clocks, because a replica does not know the last durable
+head. So the controller's leader pauses the nodes: each starts no group commit, and saves its heads. `replication/src/points.rs` has the argument.
+
+- **Saving heads costs one comparison.** A log saves its head at its first mutable borrow after a pause. The hook was first planned for
+  `Database::write`. It is in the map of databases instead, where no new way to change a log can miss it. The same stamp says which logs have
+  changed since an earlier pause, so a member lists only those.
+- **A pause is named by the node, not by the leader.** With the leader's token, a repeated `Pause` that arrived after the decision would save later heads
+  under the same name, and `Resume` would count them. Each pause has a new number, and `Resume` and every listing name it.
+- **The timeouts come from a rehearsal.** The leader first sends the same request without a pause, and waits three times as long as that took to reach
+  every quorum: at least 50 ms, and at most 200 ms unless the network itself is slower. A node resumes by itself after twice that. A failed pause is
+  repeated up to three times with longer timeouts. The rehearsal also tells when a retry is of no use, because a shard has no quorum at all.
+
+`pagegate-simulation --points` runs these rules, the pins and the page store under the random faults and moves. Each of the model's eleven mutations is
+a deliberate bug there, which 400 random seeds find between 2 and 276 times. Counting an unrecovered member needs a scenario. 20,000 seeds without a bug, of 155 simulated hours, passed.
+
+## Pins instead of a limit on folds
+
+The plan was that replicas fold no further than a saved head for up to 20 s. At 600,000 commits/s a checkpoint starts about every 4 s and the WAL holds
+three, so that limit would either skip every point or slow the hosts. It was not built. A *pin* holds a log's layers and its unfolded patches, and
+delays only the release of memory and files. From the pause on, a log is pinned just before its fold. The archiver then reserves each head on itself if it
+has it by then, which is nearly always, and releases the rest. So changes rarely cross the network, and one member holds each pin.
+
+## Objects
+
+| Choice | Alternative | Reason |
+|---|---|---|
+| A point is a sequence number from the bucket and 48 random bits | Raft's term and a counter | `reset-controller` can lower the term. Random keys need no conditional write, which some S3 servers ignore, and two leaders cannot damage each other's points. |
+| The manifest lists each shard's whole chain | Each layer names its parent | A reader fetches all indexes at once, a merge replaces a prefix, and the collector reads only manifests. It costs about 33 bytes for each layer. |
+| The leader rereads the newest manifest for each point | State in Raft | A new leader, an emptied bucket and a failed write need no case of their own. |
+| Parts of 8 MiB, each an object | Multipart uploads | An abandoned upload is invisible to a listing, and would keep deleted data. |
+| Hourly and daily layers are merged from the bucket | Reading the changes of an hour from the nodes | That read takes minutes at full size, and pins would last as long. |
+| A digest of all page checksums in each entry | Page checksums alone | A missed change leaves a page that is intact and old. |
+| The listing cursors are in the archiver's memory | In each layer | A new archiver lists everything once, and an unchanged shard needs no object. |
+
+An entry has its durable changes and its undeclared records apart, and only the first are built upon. The first rule took a log again only at a higher
+head. An idle database would then have kept its last commit as an undeclared delta for good, and with it the bytes that this commit had deleted. It is now
+taken once more when that head becomes durable.
+
+A probe object is written before each pause. It gives the bucket's clock, keeps a bucket that is down from costing a pause, and lets each archiver see
+that its directory is the leader's. Without it, `--archive /some/path` on separate machines gave complete points that nobody could read.
+
+The default archive of `cluster up` shares the nodes' disk, so a full archive would have made them refuse commits. A directory therefore leaves a
+tenth of its file system free.
+
+## Measurements
+
+All on a shared machine with steal, with the data and the archive in memory, and 15 to 40 ms of latency.
+
+| Load | Without the archive | With it |
+|---|---|---|
+| `peak.toml` at a tenth: 200 databases of 5 MiB, 60,000 commits/s, `checkpoint_wal_mib=52`, one run each | 3.94 µs of node CPU for each commit and replica; p99 47.2 ms; 445 MiB | 4.27 µs (8% more); p99 42.3 ms; 555 MiB. The newest point was at most 64 s old. |
+| 150 nodes on 8 cores, 3,000 commits/s, **a point every 2 s**, one run each | p50 32.1 ms, p99 48.9 ms | p50 34.0 ms, p99 97.2 ms. All 20 points were consistent. |
+| `fleet.toml` at an eighth, databases of 5 MiB | | 18 to 19 MB for each point, which is 135 bytes for each commit |
+
+Steal differed more between the first two runs than any effect on the p99, so they show only the CPU. At one point in 2 s the pauses cover about 3% of the time, so
+that p99 is the delay of a commit that meets one: about 50 ms, or two round trips. At the default interval this is 0.1% of the commits.
+
+## Erasure on the nodes
+
+Compaction keeps superseded bytes where removing them frees little: under a small layer, in a segment that is half live, and in a WAL segment that an idle
+node never reuses. The disk records no times, and adding them would change the format for one rare job. So each process begins a pass after an hour, and
+then every three days. It writes a new base for each database with several layers, then empties each older file with a dead byte, and replaces the WAL's
+segments. Each cleanup takes at most half of `checkpoint_wal_mib` for it, which keeps it below the debt at which checkpoints wait.
+
+The first idea was one cutoff in the file numbers: rewrite whatever is older. Moving a base gives it a new number and keeps its old bytes, and on a large
+node some sleeping database has always just woken, so such a pass might never end. The pass instead remembers the databases that it found in its first sweep.
+
+## Not built
+
+- Compression, and a check of the snapshots that no merge rereads.
+- A database is the unit of progress. One that takes longer than ten minutes to upload is never archived.
