@@ -29,7 +29,7 @@ pub use local_files::{LocalFiles, LocalPages};
 pub use memory::MemoryBudget;
 pub use page_buffer::PageBuffer;
 use page_buffer::Slot;
-use page_table::{INTERIOR, PageTable, REFERENCED, SAVED};
+use page_table::{PageTable, REFERENCED, SAVED};
 use pagegate_protocol::patch::{Patch, is_interior_page};
 use pagegate_protocol::{DatabaseName, Page, count_pages, cpu_cache};
 use tokio::sync::watch;
@@ -210,13 +210,13 @@ impl PageCache {
         if self.lent_count + 2 >= page_count && !self.budget.can_grow(page_count) {
             return None;
         }
-        let slot = self.use_slot(page_index)?;
-        match slot.has_flag(INTERIOR) {
-            true => prefetch_page_ends(slot.get_address()),
+        let buffer = self.use_slot(page_index)?.take_buffer().expect(LENT_PAGE);
+        // The CPU may drop a prefetch that misses the TLB, so the read of the first byte precedes them.
+        match is_interior_page(&*buffer) {
+            true => prefetch_page_ends(buffer.as_raw().addr()),
             // A search reads a leaf's cells one after the other, and a change copies all of it.
-            false => cpu_cache::prefetch(slot.get_page().expect(LENT_PAGE)),
+            false => cpu_cache::prefetch(&*buffer),
         }
-        let buffer = slot.take_buffer().expect(LENT_PAGE);
         self.lent_count += 1;
         Some(buffer)
     }
@@ -227,7 +227,6 @@ impl PageCache {
         // The cache of a generation that has stopped may have been cleared.
         let slot = self.table.find_slot_mut(page_index);
         let Some(slot) = slot.filter(|slot| slot.get_page().is_none()) else { return };
-        slot.replace_flag(INTERIOR, is_interior_page(&*page));
         slot.put_buffer(page);
         self.lent_count -= 1;
     }

@@ -16,8 +16,6 @@ const RESIDENT: usize = 1;
 pub(super) const REFERENCED: usize = 2;
 /// The local files hold this version of the page.
 pub(super) const SAVED: usize = 4;
-/// A hint: the page was an interior b-tree page when it was last lent.
-pub(super) const INTERIOR: usize = 8;
 
 #[derive(Default)]
 pub(super) struct PageTable {
