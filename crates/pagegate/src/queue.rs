@@ -35,6 +35,8 @@ const RESERVED_CALL_COUNT: usize = 64;
 const MAX_DATABASE_CALL_COUNT: usize = 1 << 16;
 /// Bounds the calls of all databases beyond their reserved ones.
 const MAX_HOST_EXCESS_CALL_COUNT: usize = 1 << 20;
+/// A database takes those in granules, so that an overloaded host does not contend for their counter.
+const GRANULE_CALL_COUNT: usize = 64;
 
 /// What the queues of one host share.
 pub(crate) struct QueueContext {
@@ -119,6 +121,18 @@ struct State {
 }
 
 impl State {
+    /// Returns whether the reserved calls and the granules are all in use.
+    #[inline]
+    fn needs_granule(&self) -> bool {
+        const {
+            assert!(
+                (MAX_DATABASE_CALL_COUNT - RESERVED_CALL_COUNT).is_multiple_of(GRANULE_CALL_COUNT)
+            )
+        };
+        let excess_count = self.call_count.checked_sub(RESERVED_CALL_COUNT);
+        excess_count.is_some_and(|count| count.is_multiple_of(GRANULE_CALL_COUNT))
+    }
+
     /// Records that a call has reached the front of the queue.
     #[inline]
     fn record_call(&mut self) {
@@ -247,10 +261,11 @@ impl CallQueue {
     /// Counts a new call, unless the queues are full.
     #[inline]
     fn count_new_call(&self, state: &mut State) -> Result<(), Error> {
-        if state.call_count >= RESERVED_CALL_COUNT {
-            let add_one = |count| (count < MAX_HOST_EXCESS_CALL_COUNT).then_some(count + 1);
+        if state.needs_granule() {
+            let add_granule =
+                |count| (count < MAX_HOST_EXCESS_CALL_COUNT).then_some(count + GRANULE_CALL_COUNT);
             if state.call_count >= MAX_DATABASE_CALL_COUNT
-                || self.context.excess_call_count.try_update(Relaxed, Relaxed, add_one).is_err()
+                || self.context.excess_call_count.try_update(Relaxed, Relaxed, add_granule).is_err()
             {
                 return Err(self.generation.record_refusal());
             }
@@ -438,8 +453,8 @@ impl CallQueue {
 
     fn count_ended_call(&self, state: &mut State) {
         state.call_count -= 1;
-        if state.call_count >= RESERVED_CALL_COUNT {
-            self.context.excess_call_count.fetch_sub(1, Relaxed);
+        if state.needs_granule() {
+            self.context.excess_call_count.fetch_sub(GRANULE_CALL_COUNT, Relaxed);
         }
     }
 }
