@@ -46,5 +46,6 @@ The simulator and the model check drive the opener without the query, with condi
 | A timeout no longer named its cause. | The host's deadline expired before the opener's. | The opener gets what remains. `timeout_of_an_open_names_its_cause` |
 | An open stopped each import whose host could not reach one node. | Only the first quorum to reply was judged. | Any quorum that agrees decides. `open_fences_nobody_if_a_slower_quorum_agrees` |
 
-**Open.** An open whose query saw the database, and that then loses to a delete, tries again without another query, and can stop the import that follows: 24 of 300 restores beside three opens, and 22 before the query existed.
-The opener would have to return each rejection to the host for a new query, which was not built. `opens_beside_a_delete_let_the_next_import_finish` is expected to fail.
+**The remaining cases** had one cause: an import could not try again. An open whose query saw the database, and that then lost to a delete, stopped the import that followed in 24 of 300 restores, and any
+open stopped a stalled import. An import now [starts again](replacement.md) if a later generation of its own shows that its commit is not in the log. Also, a delete that a replica knows to be durable gives
+`NotFound` without a promise. `opens_beside_a_delete_let_the_next_import_finish` and `open_that_finds_no_database_fences_no_stalled_import` pass.

@@ -28,7 +28,8 @@ and in no entry: a generation that issued a ticket had a durable start record, s
   ticket for a commit that was lost, which would then read as survived. Consecutive generations that end at one commit share an entry
   instead, which is exact. A generation without commits between two clean ones with commits still uses one.
 
-A close whose commits are all durable waits at most one second for its record, and then succeeds regardless: the record only saves an entry.
+A close waits for its record until `durability_timeout`, and then fails. It used to succeed after one second, since the record only saves an entry. But 16 such closes
+expired an older ticket, although no close had failed. A close that a later owner has fenced still succeeds if its commits are durable.
 
 ## Format
 

@@ -7,6 +7,7 @@ export type StopCode =
   | "STOPPED_REQUIRED_CALL"
   | "STOPPED_DISCARDED_CALL"
   | "STOPPED_INTERRUPTED"
+  | "STOPPED_REPLACED"
   | "STOPPED_CLOSED";
 
 export type ErrorCode =
@@ -24,6 +25,7 @@ export type ErrorCode =
   | "MIGRATION_FAILED"
   | "INTERRUPTED"
   | "PARTLY_APPLIED"
+  | "READ_ONLY"
   | "NOT_FOUND"
   | "ALREADY_EXISTS"
   | "STALE_EPOCH"

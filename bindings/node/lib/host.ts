@@ -147,6 +147,22 @@ export class Host extends EventEmitter<{ slowCall: [call: SlowCall] }> {
   }
 
   /**
+   * Copies a database to this host, without fencing its owner. The copy begins with every ticket
+   * that resolved before the call, and then follows the durable commits between its transactions.
+   * A call that writes fails with `READ_ONLY`.
+   */
+  async openReadOnly(name: string, options: Pick<OpenOptions, "pragmas"> = {}): Promise<Database> {
+    checkArgumentCount("openReadOnly()", arguments.length, 2);
+    checkString("name", name);
+    const { pragmas } = convertOpenOptions(options, ["pragmas"]);
+    return this.#runOpen(
+      name,
+      () => this.#native.openReadOnly(name, pragmas),
+      (native) => this.#addDatabase(name, native, false),
+    );
+  }
+
+  /**
    * Resolves with the database that an earlier `acquire` has opened, and opens it if none is running.
    * Concurrent calls share one open. The database closes by itself once it is idle and never
    * reopens, so acquire it again for each request. A higher epoch starts another generation.
@@ -198,7 +214,7 @@ export class Host extends EventEmitter<{ slowCall: [call: SlowCall] }> {
     throw createDrainError();
   }
 
-  #addDatabase(name: string, native: NativeDatabase): Database {
+  #addDatabase(name: string, native: NativeDatabase, takesPrefetch = true): Database {
     let id;
     try {
       id = checkNativeResult(native.getId());
@@ -206,7 +222,7 @@ export class Host extends EventEmitter<{ slowCall: [call: SlowCall] }> {
       native.release();
       throw translateError(error);
     }
-    this.#closePrefetches(name);
+    if (takesPrefetch) this.#closePrefetches(name);
     const session = new Session(id, name, native, this.#durabilityTimeoutMs);
     const generations = this.#databases.get(name) ?? new Set();
     const database: Database = new Database(session, {
@@ -330,9 +346,22 @@ export class Host extends EventEmitter<{ slowCall: [call: SlowCall] }> {
    */
   async import(path: string, name: string): Promise<void> {
     checkArgumentCount("import()", arguments.length, 2);
+    await this.#storeFile(path, name, false);
+  }
+
+  /**
+   * As `import`, but an existing database is replaced atomically. Its owner is fenced, and other
+   * opens wait for the new contents.
+   */
+  async replace(path: string, name: string): Promise<void> {
+    checkArgumentCount("replace()", arguments.length, 2);
+    await this.#storeFile(path, name, true);
+  }
+
+  async #storeFile(path: string, name: string, replaces: boolean): Promise<void> {
     try {
       await awaitNative(() =>
-        this.#native.import(checkString("path", path), checkString("name", name)),
+        this.#native.import(checkString("path", path), checkString("name", name), replaces),
       );
     } catch (error) {
       if (!(error instanceof StoppedError)) throw error;

@@ -79,12 +79,13 @@ export interface NativeOpenOptions {
 export interface NativeHost {
   open(name: string, options: NativeOpenOptions, timeoutMs?: number): Promise<NativeDatabase>;
   acquire(name: string, options: NativeOpenOptions, timeoutMs?: number): Promise<NativeRoom>;
+  openReadOnly(name: string, pragmas: string[][]): Promise<NativeDatabase>;
   prefetch(name: string): Promise<NativePrefetch>;
   revokeCalls(): void;
   list(prefix: string): Promise<DatabaseInfo[]>;
   listDue(firstKey: number, lastKey: number, nowMs: number): Promise<string[]>;
   delete(name: string, epoch: bigint | undefined, timeoutMs: number | undefined): Promise<void>;
-  import(path: string, name: string): Promise<void>;
+  import(path: string, name: string, replaces: boolean): Promise<void>;
   export(name: string, path: string): Promise<void>;
   pauseFlush(): void;
   resumeFlush(): void;

@@ -32,6 +32,7 @@ impl From<Error> for Failure {
             Error::Stopped(StopReason::DurabilityTimeout | StopReason::ImportTimeout(_)) => {
                 "STOPPED_DURABILITY_TIMEOUT"
             }
+            Error::Stopped(StopReason::Replaced) => "STOPPED_REPLACED",
             Error::Stopped(StopReason::Closed) => "STOPPED_CLOSED",
             Error::Stopped(StopReason::RequiredCallFailed) => "STOPPED_REQUIRED_CALL",
             Error::Stopped(StopReason::CredentialRevoked(_)) => "STOPPED_CREDENTIAL_REVOKED",
@@ -44,6 +45,7 @@ impl From<Error> for Failure {
             Error::TooLarge { .. } => "TOO_LARGE",
             Error::FileTooLarge => "FILE_TOO_LARGE",
             Error::Unsupported(_) => "UNSUPPORTED",
+            Error::ReadOnly => "READ_ONLY",
             Error::NotFound(_) => "NOT_FOUND",
             Error::AlreadyExists(_) => "ALREADY_EXISTS",
             Error::StaleEpoch { .. } => "STALE_EPOCH",

@@ -233,6 +233,24 @@ impl NativeHost {
     }
 
     #[napi]
+    pub fn open_read_only<'env>(
+        &self,
+        env: &'env Env,
+        name: String,
+        pragmas: Vec<(String, String)>,
+    ) -> Result<PromiseRaw<'env, NativeDatabase>> {
+        let (host, notifier) = (self.host.clone(), self.notifier.clone());
+        let setup = (!pragmas.is_empty()).then(|| self.get_setup(pragmas));
+        let future = async move {
+            match setup {
+                Some(setup) => host.open_read_only_with(&name, &setup).await,
+                None => host.open_read_only(&name).await,
+            }
+        };
+        spawn_promise(env, self.make_revocable(future), |it| NativeDatabase::new(it, notifier))
+    }
+
+    #[napi]
     pub fn prefetch<'env>(
         &self,
         env: &'env Env,
@@ -260,13 +278,8 @@ impl NativeHost {
             name: info.name.as_str().to_owned(),
             file_size: info.file_size as f64,
         };
-        let future = async move { host.list().await };
-        spawn_promise(env, future, move |list| {
-            list.into_iter()
-                .filter(|info| info.name.as_str().starts_with(&prefix))
-                .map(convert)
-                .collect()
-        })
+        let future = async move { host.list(&prefix).await };
+        spawn_promise(env, future, move |list| list.into_iter().map(convert).collect())
     }
 
     #[napi]
@@ -306,9 +319,13 @@ impl NativeHost {
         env: &'env Env,
         path: String,
         name: String,
+        replaces: bool,
     ) -> Result<PromiseRaw<'env, ()>> {
         let host = self.host.clone();
-        spawn_promise(env, async move { host.import(path, &name).await }, drop)
+        let future = async move {
+            if replaces { host.replace(path, &name).await } else { host.import(path, &name).await }
+        };
+        spawn_promise(env, future, drop)
     }
 
     #[napi]

@@ -33,6 +33,12 @@ enum Command {
         #[arg(long)]
         config: PathBuf,
     },
+    /// Runs a command of `pagegate`.
+    #[command(hide = true)]
+    Pagegate {
+        #[arg(allow_hyphen_values = true)]
+        arguments: Vec<String>,
+    },
 }
 
 fn main() -> ExitCode {
@@ -45,6 +51,9 @@ fn main() -> ExitCode {
         Command::Monitor { config } => monitor::run_monitor(&config),
         Command::Chaos(options) => chaos::run_chaos(*options),
         Command::Store { config } => pagegate_cli::run_store(&config),
+        Command::Pagegate { .. } => {
+            return pagegate_cli::run_arguments(std::env::args_os().skip(1));
+        }
     };
     if let Err(error) = &result {
         eprintln!("error: {error:#}");

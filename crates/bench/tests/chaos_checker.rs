@@ -1,6 +1,9 @@
 //! Proves that each check of the chaos checker can fail: one correct history exercises every
 //! promise, and each mutation of it must violate a particular one.
 
+#[path = "chaos_checker/operator.rs"]
+mod operator;
+
 use pagegate_bench::chaos::checker::{Promise, check_history};
 use pagegate_bench::chaos::contents::{
     BurstMark, EMPTY_STATE, Model, Snapshot, Write, WriteId, WriteSize,

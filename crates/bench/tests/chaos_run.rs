@@ -69,7 +69,7 @@ async fn check_finds_a_change_that_no_history_records() {
 
     let host = Host::connect(HostConfig::from_file(cluster.get_config_path()).unwrap());
     let host = host.await.unwrap();
-    let entries = host.list().await.unwrap();
+    let entries = host.list("").await.unwrap();
     let entry = entries.iter().find(|entry| entry.name.as_str().contains("probe")).unwrap();
     let database = host.open(entry.name.as_str()).await.unwrap();
     let call = database.transaction(|transaction| transaction.execute("DELETE FROM small", []));

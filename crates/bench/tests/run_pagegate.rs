@@ -155,7 +155,7 @@ async fn deletes_only_its_own_databases_from_an_existing_cluster() {
         Host::connect(HostConfig::from_file(cluster.get_config_path()).unwrap()).await.unwrap();
     host.open_or_create("room/0").await.unwrap().close().await.unwrap();
     fixture.run_verified("--cluster cluster/cluster.toml");
-    let databases = host.list().await.unwrap();
+    let databases = host.list("").await.unwrap();
     let names: Vec<_> = databases.iter().map(|database| database.name.to_string()).collect();
     assert_eq!(names, ["room/0"]);
 }

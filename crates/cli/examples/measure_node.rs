@@ -202,8 +202,13 @@ async fn run_connection(
             (format!("room/{number}").parse::<DatabaseName>()?, load.databases.len());
         let generation = Generation { epoch: 0, counter: 1, nonce: rand::random() };
         let (id, head) = (name.to_id(), Position::default());
-        let prepare =
-            Request::Prepare { database: id, config_epoch: 1, generation, only_if_exists: false };
+        let prepare = Request::Prepare {
+            database: id,
+            config_epoch: 1,
+            generation,
+            only_if_exists: false,
+            lease: pagegate_protocol::LeaseMode::Wait,
+        };
         let Reply::Promise { loss_marker, .. } = load.call_node(&prepare).await? else {
             bail!("the node refused to open {name}");
         };

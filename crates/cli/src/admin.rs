@@ -52,6 +52,18 @@ impl AdminClient {
         self.map.lock().expect("no holder panics").clone()
     }
 
+    /// Returns the newest map that a node has.
+    pub async fn fetch_map(&self) -> Result<Arc<ClusterMap>> {
+        let status = self.get_cluster_status().await;
+        let error = status.nodes.iter().find_map(|node| node.error.as_deref());
+        anyhow::ensure!(
+            status.map_version > 0,
+            "no storage node has the cluster map: {}",
+            error.unwrap_or("all are in standby; see `pagegate cluster create`")
+        );
+        Ok(self.get_map())
+    }
+
     /// Returns the status of each node in id order, or why that node did not answer.
     pub async fn get_node_statuses(&self) -> Vec<(NodeId, Result<NodeStatus>)> {
         let map = self.get_map();

@@ -17,6 +17,6 @@ mod process;
 mod store;
 mod usage;
 
-pub use commands::run_command_line;
+pub use commands::{run_arguments, run_command_line};
 pub use process::{listen_for_shutdown, raise_open_file_limit};
 pub use store::run_store;

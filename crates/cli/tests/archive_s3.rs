@@ -1,79 +1,33 @@
 //! The archive in a real S3 server. This binary has one test, because that sets the environment.
 
+#[path = "support/minio.rs"]
+mod minio;
 #[path = "archive/points.rs"]
 mod points;
 mod support;
 
-use std::net::{Ipv4Addr, SocketAddr, TcpListener};
-use std::path::Path;
-use std::process::{Command, Stdio};
 use std::time::{Duration, SystemTime};
 
-use pagegate_archive::{
-    Archive, ArchiveUrl, PointId, PointSelector, Requirement, Retention, Tier, WriterId,
-};
+use pagegate_archive::{Archive, PointId, PointSelector, Requirement, Retention, Tier, WriterId};
 use pagegate_cli::cluster_files::build_archive_table;
 use pagegate_cli::local_cluster::ArchiveSetting;
 use rustix::process::Signal;
-use tempfile::TempDir;
-use tokio::process::Child;
 
+use self::minio::Minio;
 use self::points::{Ring, open_point};
 use self::support::command::send_signal;
-use self::support::{TIMEOUT, TestCluster, wait_until};
-
-const ACCESS_KEY: &str = "test-user";
-const SECRET_KEY: &str = "test-password";
-
-fn start_minio(directory: &Path, address: SocketAddr) -> Child {
-    let script = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../scripts/install-minio.sh");
-    let output = Command::new(script).stderr(Stdio::inherit()).output().unwrap();
-    assert!(output.status.success(), "cannot install MinIO");
-    let mut command =
-        tokio::process::Command::new(String::from_utf8(output.stdout).unwrap().trim_end());
-    command
-        .args(["server", "--quiet", "--address", &address.to_string()])
-        .arg(directory.join("data"));
-    command.env_clear().env("HOME", directory).env("PATH", "/usr/bin:/bin");
-    command.env("MINIO_ROOT_USER", ACCESS_KEY).env("MINIO_ROOT_PASSWORD", SECRET_KEY);
-    // It contacts no other host, and opens no other port.
-    command.env("MINIO_UPDATE", "off").env("MINIO_BROWSER", "off");
-    command.stdout(Stdio::null()).kill_on_drop(true).spawn().unwrap()
-}
+use self::support::{TIMEOUT, TestCluster};
 
 #[test]
 fn points_in_s3_survive_its_outage_and_the_loss_of_the_cluster() {
-    let inherited = std::env::vars().map(|(name, _)| name);
-    let inherited = inherited
-        .filter(|name| name.starts_with("AWS_") || name.to_lowercase().ends_with("_proxy"));
-    // SAFETY: no other thread reads the environment yet. With static credentials, no client asks a
-    // metadata service.
-    unsafe {
-        inherited.collect::<Vec<_>>().iter().for_each(|name| std::env::remove_var(name));
-        std::env::set_var("AWS_ACCESS_KEY_ID", ACCESS_KEY);
-        std::env::set_var("AWS_SECRET_ACCESS_KEY", SECRET_KEY);
-    }
+    // SAFETY: no other thread reads the environment yet.
+    unsafe { minio::set_static_credentials() };
     tokio::runtime::Runtime::new().unwrap().block_on(run_test());
 }
 
 async fn run_test() {
-    let directory = TempDir::new().unwrap();
-    std::fs::create_dir_all(directory.path().join("data/bucket")).unwrap();
-    let address = TcpListener::bind((Ipv4Addr::LOCALHOST, 0)).unwrap().local_addr().unwrap();
-    let mut minio = start_minio(directory.path(), address);
-    let url: ArchiveUrl =
-        format!("s3://bucket/game/prod?endpoint=http://{address}").parse().unwrap();
-    let wait_for_minio = async || {
-        let is_up = async || {
-            !matches!(
-                Archive::discover(&url).await,
-                Err(pagegate_archive::ArchiveError::Unavailable { .. })
-            )
-        };
-        wait_until("MinIO answers", is_up).await;
-    };
-    wait_for_minio().await;
-
+    let mut minio = Minio::start().await;
+    let url = minio.url.clone();
     let configure = |options: &mut pagegate_cli::local_cluster::LocalClusterOptions| {
         options.archive = ArchiveSetting::Table(build_archive_table(&url));
         options.latency = "2ms..10ms".parse().unwrap();
@@ -89,15 +43,14 @@ async fn run_test() {
     };
     create_point().await;
 
-    send_signal(minio.id().unwrap(), Signal::STOP);
+    send_signal(minio.process.id().unwrap(), Signal::STOP);
     let command = cluster.build_command(&["history", "create-point", "--timeout", "2s"]);
     command.expect_failure("no consistent point was complete within").await;
     ring.wait_for_commits(20).await;
-    minio.kill().await.unwrap();
+    minio.process.kill().await.unwrap();
     cluster.build_command(&["history", "create-point"]).expect_failure("is unavailable").await;
     ring.wait_for_commits(20).await;
-    let _minio = start_minio(directory.path(), address);
-    wait_for_minio().await;
+    minio.restart().await;
     create_point().await;
     create_point().await;
     ring.stop().await;
@@ -131,5 +84,5 @@ async fn run_test() {
     let large = point
         .find_database("large".parse::<pagegate_protocol::DatabaseName>().unwrap().to_id())
         .await;
-    large.unwrap().unwrap().write_file(&directory.path().join("large.db")).await.unwrap();
+    large.unwrap().unwrap().write_file(&minio.directory.path().join("large.db")).await.unwrap();
 }

@@ -39,5 +39,5 @@ async fn two_thousand_databases_stay_open_with_1024_descriptors() {
         .collect()
         .await;
     assert_eq!(empty_host.get_statistics().open_database_count, recovered.len());
-    assert_eq!(empty_host.list().await.unwrap().len(), DATABASE_COUNT);
+    assert_eq!(empty_host.list("").await.unwrap().len(), DATABASE_COUNT);
 }

@@ -280,6 +280,11 @@ impl Controller {
                     .await
                     .map(|version| codec::encode(&version))
             }
+            OperatorRequest::UpdateRecovery(recovery, namespaces) => {
+                let version =
+                    operator::update_recovery(self, &recovery, namespaces.as_deref()).await?;
+                Ok(codec::encode(&version))
+            }
             OperatorRequest::RevokeCredential { id, time_ms } => {
                 let update = |table: &mut AccessTable| table.revoke_credential(&id, time_ms);
                 operator::update_access(self, "revoke-credential", update)

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use pagegate_protocol::access::{AccessTable, HostIdentity};
+use pagegate_protocol::access::{AccessTable, HostIdentity, Label, Recovery};
 use pagegate_protocol::{ClusterMap, NodeId, NodeInfo, ShardHistory, ShardId};
 use pagegate_transport::config::validate_address;
 
@@ -124,6 +124,21 @@ pub async fn update_access(
                 "an operator changes a credential"
             );
         }
+        Ok(map.version)
+    })
+    .await
+}
+
+/// Returns the version of a map with [`AccessTable::update_recovery`].
+pub async fn update_recovery(
+    controller: &Controller,
+    recovery: &Recovery,
+    namespaces: Option<&[Label]>,
+) -> Result<u64, Refusal> {
+    update_map(controller, |map, _| {
+        let previous_version = map.access.version;
+        Arc::make_mut(&mut map.access).update_recovery(recovery, namespaces)?;
+        map.version += u64::from(map.access.version != previous_version);
         Ok(map.version)
     })
     .await

@@ -65,14 +65,18 @@ pub(crate) async fn query_status(
 /// Continues without a shard if `handle_error` accepts its error.
 pub(crate) async fn list_databases(
     store: &Arc<StoreClient>,
+    prefix: &str,
     mut handle_error: impl FnMut(Error) -> Result<(), Error>,
 ) -> Result<Vec<DatabaseInfo>, Error> {
     let mut shards = store.cluster.get_map().iter_shards();
     let mut listings = JoinSet::new();
-    let mut databases = Vec::new();
+    let mut databases = Vec::<DatabaseInfo>::new();
     loop {
         for shard in shards.by_ref().take(MAX_CONCURRENT_LISTING_COUNT - listings.len()) {
-            listings.spawn_on(list_shard(store.clone(), shard), &store.runtime.handle);
+            listings.spawn_on(
+                list_shard(store.clone(), shard, prefix.to_owned()),
+                &store.runtime.handle,
+            );
         }
         let Some(listing) = listings.join_next().await else { break };
         match join_task(std::future::ready(listing)).await {
@@ -84,7 +88,11 @@ pub(crate) async fn list_databases(
     Ok(databases)
 }
 
-async fn list_shard(store: Arc<StoreClient>, shard: ShardId) -> Result<Vec<DatabaseInfo>, Error> {
+async fn list_shard(
+    store: Arc<StoreClient>,
+    shard: ShardId,
+    prefix: String,
+) -> Result<Vec<DatabaseInfo>, Error> {
     let (flusher, parse_reply) = (store.select_flusher(), ReplicaListing::from_reply);
     let (mut next_page, mut databases) = (Some(ListPage::First), Vec::new());
     while let Some(page) = next_page {
@@ -94,6 +102,7 @@ async fn list_shard(store: Arc<StoreClient>, shard: ShardId) -> Result<Vec<Datab
             config_epoch,
             token,
             page,
+            prefix: prefix.clone(),
         };
         let merge = |votes: &_, _: &[_]| ReplicaListing::merge_pages(votes);
         let logs;

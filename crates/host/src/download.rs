@@ -8,14 +8,12 @@ use std::time::{Duration, Instant};
 use pagegate_protocol::{
     DatabaseName, LogState, NodeId, PullRequest, Reply, Request, Transfer, TransferAssembler,
 };
-use pagegate_replication::client::OpenMode;
 use pagegate_replication::database_copy::{DatabaseCopy, TransferError};
 use pagegate_replication::export::{HeadSearch, MAX_ABANDONMENT_DELAY, SearchStep};
 use pagegate_replication::page_copy::PageStorage;
 use tokio::time::timeout;
 
 use crate::error::Error;
-use crate::flusher_thread::build_open_request;
 use crate::query::query_database;
 use crate::store_client::StoreClient;
 use crate::store_connector::StoreConnection;
@@ -24,6 +22,9 @@ use crate::store_connector::StoreConnection;
 /// at most half of `open_timeout`. It doubles with each attempt.
 const INITIAL_SILENCE_TIMEOUT: Duration = Duration::from_secs(5);
 const RETRY_INTERVAL: Duration = Duration::from_millis(100);
+
+/// How long an open may be in progress before the nodes are asked to watch it, and between requests.
+const DECISION_INTERVAL: Duration = Duration::from_millis(500);
 
 /// The bytes that a download collects before it stores them.
 const BUFFER_BYTES: usize = 1 << 20;
@@ -93,25 +94,27 @@ pub(crate) async fn query_durable_state(
     name: &DatabaseName,
 ) -> Result<(Vec<NodeId>, LogState), Error> {
     let (flusher, start) = (store.select_flusher(), Instant::now());
-    let mut search = HeadSearch::default();
+    let (mut search, mut request_time) = (HeadSearch::default(), start);
     while start.elapsed() < store.config.open_timeout + MAX_ABANDONMENT_DELAY {
         let query_time = start.elapsed();
         let query = query_database(store, flusher, name, |votes, nodes| {
-            Some((search.advance(votes, query_time, start.elapsed())?, nodes.to_vec()))
+            let step = search.advance(votes, query_time, start.elapsed());
+            // A reader takes no generation, so the nodes decide what an abandoned open has left.
+            if search.is_waiting_for_open() && request_time.elapsed() >= DECISION_INTERVAL {
+                request_time = Instant::now();
+                let (exchange, database) = (flusher.start_exchange(), name.to_id());
+                nodes
+                    .iter()
+                    .for_each(|node| exchange.send(*node, Request::DecideTail { database }));
+            }
+            Some((step?, nodes.to_vec()))
         });
         match query.await {
             Ok((SearchStep::Copy { slot, state }, mut nodes)) => {
                 nodes.rotate_left(slot);
                 return Ok((nodes, *state));
             }
-            Ok((SearchStep::Recover { abandoned }, _)) => {
-                let request = build_open_request(name.clone(), OpenMode::Recover { abandoned });
-                // The next query shows whether this open or a rival has decided the log.
-                drop(
-                    flusher.open(request, store.config.open_timeout, store.create_account()).await,
-                );
-            }
-            Ok((SearchStep::Restart, _)) => {}
+            Ok((SearchStep::Restart | SearchStep::Recover { .. }, _)) => {}
             Err(Error::Unavailable(_)) if search.is_waiting_for_open() => {}
             Err(Error::Unavailable(_)) if search.has_quorum() => break,
             Err(error) => return Err(error),

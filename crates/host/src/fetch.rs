@@ -74,14 +74,7 @@ impl LocalGeneration {
             return self.handle_miss_of_reader(page_index);
         }
         let _timer = WaitTimer::new(&self.turn_waits.pages_us);
-        let fetch = async {
-            loop {
-                match self.plan_and_fetch(page_index, miss_count, &plan_read_ahead).await {
-                    Err(Error::Unavailable(_)) if self.is_opening.load(Relaxed) => {}
-                    result => return result,
-                }
-            }
-        };
+        let fetch = self.plan_and_fetch(page_index, miss_count, plan_read_ahead);
         if !self.cache.lock().is_skipped(page_index) {
             return fetch.await;
         }
@@ -160,8 +153,11 @@ impl LocalGeneration {
     ) -> Result<(), Error> {
         // The missed page is installed last, so that the others cannot evict it.
         let requests = pages.chunks(REQUEST_PAGE_COUNT);
+        let timeout = self.is_opening.load(Relaxed).then(|| self.get_config().open_timeout);
         let responses: Vec<_> = requests
-            .map(|pages| self.writer.fetch_pages(pages.to_vec(), min_flushed, ReadPriority::Miss))
+            .map(|pages| {
+                self.writer.fetch_pages(pages.to_vec(), min_flushed, ReadPriority::Miss, timeout)
+            })
             .collect();
         if !is_congested {
             self.start_burst(&pages);

@@ -211,12 +211,15 @@ impl Host {
         Ok(prefetch)
     }
 
-    pub async fn list(&self) -> Result<Vec<DatabaseInfo>, Error> {
-        catalog::list_databases(self.get_store()?, Err).await
+    pub async fn list(&self, prefix: &str) -> Result<Vec<DatabaseInfo>, Error> {
+        catalog::list_databases(self.get_store()?, prefix, Err).await
     }
 
     /// Returns the databases of the shards that answer, and the error of each other shard.
-    pub async fn list_available(&self) -> Result<(Vec<DatabaseInfo>, Vec<Error>), Error> {
+    pub async fn list_available(
+        &self,
+        prefix: &str,
+    ) -> Result<(Vec<DatabaseInfo>, Vec<Error>), Error> {
         let mut errors = Vec::new();
         let record_error = |error| match error {
             Error::Unavailable(_) => {
@@ -225,7 +228,7 @@ impl Host {
             }
             _ => Err(error),
         };
-        Ok((catalog::list_databases(self.get_store()?, record_error).await?, errors))
+        Ok((catalog::list_databases(self.get_store()?, prefix, record_error).await?, errors))
     }
 
     pub async fn get_database_status(&self, name: DatabaseName) -> Result<DatabaseStatus, Error> {

@@ -155,7 +155,8 @@ impl LocalGeneration {
         prefetch: Prefetch,
         priority: ReadPriority,
     ) -> Result<bool, Error> {
-        let pages = self.writer.fetch_pages(prefetch.pages, prefetch.min_flushed, priority).await?;
+        let pages =
+            self.writer.fetch_pages(prefetch.pages, prefetch.min_flushed, priority, None).await?;
         self.context.store.metrics.fetched_page_count.inc_by(pages.len() as u64);
         // Holding the lock for one page at a time bounds the delay of a concurrent commit.
         let generation = self.clone();

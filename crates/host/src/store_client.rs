@@ -136,6 +136,8 @@ impl StoreClient {
                     cluster.install_map(&map);
                     return Ok(());
                 }
+                // Each call waits for the end of the recovery, as it does for an unreachable store.
+                Ok(Ok(Err(error))) if error.get_refusal() == Some(&AccessRefusal::Recovering) => {}
                 // One node that lacks the credential may have an old disk.
                 Ok(Ok(Err(ref error))) if let Some(refusal) = error.get_refusal() => {
                     if has_refusal || matches!(refusal, AccessRefusal::Revoked(_)) {

@@ -93,9 +93,15 @@ impl Upload {
         })
     }
 
-    /// Returns the number of commits that precede the upload. It never decreases for a name.
-    pub fn get_commit_sequence(&self) -> u64 {
-        self.state.commit_sequence
+    /// Returns the number of commits that precede the upload, unless the database is absent. It never
+    /// decreases for a name.
+    pub fn get_commit_sequence(&self) -> Option<u64> {
+        self.state.exists.then_some(self.state.commit_sequence)
+    }
+
+    /// Returns whether a quorum confirms that no other open has succeeded since this one.
+    pub async fn is_owner(&self) -> bool {
+        self.writer.confirm_ownership().await.is_ok()
     }
 
     /// Stores `image`, and starts again whenever a rival open has fenced it, for `open_timeout`.
@@ -177,13 +183,20 @@ impl Upload {
     async fn reserve_backlog(&self, bytes: usize) -> Result<(), Error> {
         let Writer { account, progress, .. } = &*self.writer;
         account.check_size(bytes)?;
-        tokio::select! {
-            biased;
-            reason = wait_until_stopped(progress.clone()) => Err(reason.into()),
-            result = self.store.wait_for_backlog(account.reserve(bytes)) => result.ok_or_else(|| {
+        loop {
+            let reservation = tokio::select! {
+                biased;
+                reason = wait_until_stopped(progress.clone()) => return Err(reason.into()),
+                reservation = self.store.wait_for_backlog(account.reserve(bytes)) => reservation,
+            };
+            if reservation.is_some() {
+                return Ok(());
+            }
+            // Chunks in flight make progress, or stop the generation with the nodes' reason.
+            if account.get_used_bytes() == 0 {
                 self.store.backlog.refusal_count.fetch_add(1, Relaxed);
-                Error::Refused
-            }),
+                return Err(Error::Refused);
+            }
         }
     }
 

@@ -211,7 +211,8 @@ impl Host {
                 let sequence = *session.read_sequence.insert(session.history.count_commits());
                 session.is_reading = true;
                 let (page_indexes, priority) = ((0..PAGE_COUNT).collect(), ReadPriority::Miss);
-                let request = ReadRequest { page_indexes, min_flushed: sequence, priority };
+                let request =
+                    ReadRequest { page_indexes, min_flushed: sequence, priority, timeout: None };
                 client.fetch_pages(id, 1, request, now, output);
             }
             Input::InstallMap(map) => client.install_map(context.maps[map].clone(), now, output),

@@ -8,10 +8,10 @@ use std::time::Duration;
 
 use pagegate_host::{
     ActivityMetric, DatabaseActivity, DatabaseInfo, DatabaseStatus, Error, HostConfig,
-    HostStatistics,
+    HostStatistics, LocalGeneration, UploadMode,
 };
 use pagegate_protocol::DatabaseName;
-use pagegate_vfs::SqlConnection;
+use pagegate_vfs::{ConnectionSetup, SqlConnection};
 
 use crate::database::Database;
 use crate::files;
@@ -82,17 +82,54 @@ impl Host {
     ) -> Result<Database, Error> {
         let OpenSettings { options, setup, migrations } = settings.into();
         let name = name.parse()?;
-        if let Some(setup) = setup.clone().filter(|setup| !setup.is_validated()) {
-            self.inner.check_not_forked()?;
-            let host = self.inner.clone();
-            let validate = move || SqlConnection::open(host.get_config(), Some(&setup)).map(drop);
-            self.inner.get_runtime().run_blocking(validate).await?;
-        }
+        self.validate_setup(setup.as_ref()).await?;
         let generation = self.inner.open(name, options.create, options.epoch).await?;
-        let database =
-            Database::open(CallQueue::new(generation, self.context.clone(), setup)).await?;
+        let database = self.start_database(generation, setup).await?;
         migrations.apply_scripts(&database).await?;
         Ok(database)
+    }
+
+    async fn validate_setup(&self, setup: Option<&ConnectionSetup>) -> Result<(), Error> {
+        let Some(setup) = setup.filter(|setup| !setup.is_validated()).cloned() else {
+            return Ok(());
+        };
+        self.inner.check_not_forked()?;
+        let host = self.inner.clone();
+        let validate = move || SqlConnection::open(host.get_config(), Some(&setup)).map(drop);
+        self.inner.get_runtime().run_blocking(validate).await
+    }
+
+    pub(crate) async fn start_database(
+        &self,
+        generation: Arc<LocalGeneration>,
+        setup: Option<ConnectionSetup>,
+    ) -> Result<Database, Error> {
+        Database::open(CallQueue::new(generation, self.context.clone(), setup)).await
+    }
+
+    /// Copies a database to this host's local files, without fencing or delaying its owner. The copy
+    /// begins with every ticket that resolved before the call. It then follows the durable commits,
+    /// between its transactions, and may lag them by seconds.
+    ///
+    /// A call that writes fails with [`Error::ReadOnly`]. The handle stops if the database is deleted
+    /// or replaced, or if no replica has answered for `durability_timeout`.
+    ///
+    /// # Errors
+    /// [`Error::InvalidName`], [`Error::NotFound`], [`Error::Unavailable`], and [`Error::Io`] if the
+    /// local files have no space for twice the database.
+    pub async fn open_read_only(&self, name: &str) -> Result<Database, Error> {
+        self.start_database(self.inner.open_read_only(name.parse()?).await?, None).await
+    }
+
+    /// As [`Self::open_read_only`], with `setup` for its connections.
+    pub async fn open_read_only_with(
+        &self,
+        name: &str,
+        setup: &ConnectionSetup,
+    ) -> Result<Database, Error> {
+        let name = name.parse()?;
+        self.validate_setup(Some(setup)).await?;
+        self.start_database(self.inner.open_read_only(name).await?, Some(setup.clone())).await
     }
 
     /// Returns a handle of the generation that an earlier `acquire` on this host has started, and
@@ -133,13 +170,13 @@ impl Host {
         Ok(Prefetch { inner: self.inner.prefetch(name.parse()?).await? })
     }
 
-    /// Lists the databases in the order of their names, without fencing any. The list reflects
-    /// every create, import and delete that completed before the call.
+    /// Lists the databases whose names start with `prefix`, in the order of their names, without
+    /// fencing any. The list reflects every create, import and delete that completed before the call.
     ///
     /// # Errors
     /// [`Error::Unavailable`] if any shard has no quorum within `open_timeout`.
-    pub async fn list(&self) -> Result<Vec<DatabaseInfo>, Error> {
-        self.inner.list().await
+    pub async fn list(&self, prefix: &str) -> Result<Vec<DatabaseInfo>, Error> {
+        self.inner.list(prefix).await
     }
 
     /// Returns the state of one database in the store, without fencing its owner.
@@ -169,18 +206,31 @@ impl Host {
 
     /// Creates database `name` from the SQLite file at `path`, atomically. It is durable when the
     /// call returns. The file may have any page size, a WAL or a hot journal, and is not changed.
-    /// Concurrent imports wait for each other, so that their memory is bounded.
+    /// It is streamed, so its size does not matter for memory.
     ///
     /// The file is read without SQLite's locks, so no connection may write to it meanwhile.
     ///
     /// # Errors
     /// Nothing is published after [`Error::InvalidFile`] (truncated, not a database, or modified
-    /// meanwhile), [`Error::Io`], [`Error::FileTooLarge`], [`Error::TooLarge`],
+    /// meanwhile), [`Error::Io`], [`Error::FileTooLarge`],
     /// [`Error::AlreadyExists`], [`Error::Unavailable`], or [`Error::Refused`] if the backlog has
     /// no space for `durability_timeout`. After [`Error::Stopped`] the database is either complete
     /// or absent.
     pub async fn import(&self, path: impl AsRef<Path>, name: &str) -> Result<(), Error> {
-        files::import_database(&self.inner, path.as_ref().to_owned(), name.parse()?).await
+        let (path, name) = (path.as_ref().to_owned(), name.parse()?);
+        files::import_database(&self.inner, path, name, UploadMode::Create).await
+    }
+
+    /// As [`Self::import`], but an existing database is replaced. The file is checked first, and then
+    /// the owner is fenced. Other opens wait, and find the previous database or the whole new one,
+    /// which has another timeline and the same scheduler epoch.
+    ///
+    /// # Errors
+    /// Those of [`Self::import`]. After [`Error::Stopped`] the outcome is unknown: a second call may
+    /// overwrite commits that have followed the first.
+    pub async fn replace(&self, path: impl AsRef<Path>, name: &str) -> Result<(), Error> {
+        let (path, name) = (path.as_ref().to_owned(), name.parse()?);
+        files::import_database(&self.inner, path, name, UploadMode::Replace).await
     }
 
     /// Writes database `name` to the SQLite file at `path`, and replaces an existing file

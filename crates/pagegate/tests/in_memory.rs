@@ -89,7 +89,7 @@ async fn every_other_call_of_a_host_works() {
     host.delete("room").await.unwrap();
     assert!(matches!(host.get_database_status("room").await, Err(Error::NotFound(_))));
     assert_eq!(read_numbers(&open_log(&host, "room").await).await, []);
-    assert_eq!(host.list().await.unwrap().len(), 2);
+    assert_eq!(host.list("").await.unwrap().len(), 2);
     assert!(host.render_metrics().contains("pagegate_host_commits"));
     assert_eq!(host.drain(Duration::from_secs(30)).await, []);
 }

@@ -105,6 +105,15 @@ pub enum AccessRefusal {
     UnknownCredential(Label),
     #[error("the cluster has no namespace {:?}; see `pagegate credential list`", .0.as_str())]
     UnknownNamespace(Label),
+    #[error("the cluster serves no host until `pagegate cluster recover` has completed")]
+    Recovering,
+}
+
+/// The point of another cluster's archive from which a cluster is being filled.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Recovery {
+    pub cluster_id: crate::ClusterId,
+    pub point: String,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -113,6 +122,8 @@ pub struct AccessTable {
     /// The namespaces from number 1 on.
     namespaces: Vec<Label>,
     credentials: Vec<CredentialEntry>,
+    /// While it is set, the nodes refuse every host, which would otherwise create a missing room.
+    pub recovery: Option<Recovery>,
 }
 
 impl AccessTable {
@@ -148,8 +159,32 @@ impl AccessTable {
             None if *identity != HostIdentity::initial() => {
                 Err(AccessRefusal::UnknownCredential(identity.id.clone()))
             }
+            _ if self.recovery.is_some() => Err(AccessRefusal::Recovering),
             _ => self.find_namespace(&identity.namespace),
         }
+    }
+
+    /// Begins `recovery` with the `namespaces` of its point, or ends it if there are none. Repeating
+    /// the call changes nothing.
+    pub fn update_recovery(
+        &mut self,
+        recovery: &Recovery,
+        namespaces: Option<&[Label]>,
+    ) -> Result<(), String> {
+        if let Some(Recovery { cluster_id, point }) =
+            self.recovery.as_ref().filter(|it| *it != recovery)
+        {
+            return Err(format!(
+                "the recovery from point {point} of cluster {cluster_id} is incomplete; finish it, or \
+                 use a new cluster"
+            ));
+        }
+        namespaces.into_iter().flatten().try_for_each(|name| self.add_namespace(name))?;
+        if self.recovery.is_some() != namespaces.is_some() {
+            (self.recovery, self.version) =
+                (namespaces.map(|_| recovery.clone()), self.version + 1);
+        }
+        Ok(())
     }
 
     /// Adds a namespace that the table lacks. A failure changes nothing.

@@ -40,6 +40,8 @@ enum Senders {
     Clients,
     /// Writers and admins.
     Writers,
+    /// Also nodes, which open a database to decide its log for a reader.
+    Openers,
     Admins,
     Nodes,
 }
@@ -66,17 +68,22 @@ impl Grant {
                 {
                     return Err(Denial::OtherName);
                 }
-                Senders::Writers
+                Senders::Openers
             }
-            Request::Sync { database, .. }
-            | Request::Prepare { database, .. }
-            | Request::Confirm { database, .. }
-            | Request::Read { database, .. } => {
+            Request::Sync { database, .. } | Request::Prepare { database, .. } => {
+                self.confine_id(database);
+                Senders::Openers
+            }
+            Request::Confirm { database, .. } | Request::Read { database, .. } => {
                 self.confine_id(database);
                 Senders::Writers
             }
             Request::ReportSilentNodes(_) => Senders::Writers,
-            Request::Query { database, .. } | Request::ReadChanges { database, .. } => {
+            Request::Query { database, .. } => {
+                self.confine_id(database);
+                Senders::All
+            }
+            Request::ReadChanges { database, .. } | Request::DecideTail { database } => {
                 self.confine_id(database);
                 Senders::Clients
             }
@@ -88,7 +95,7 @@ impl Grant {
                 request.namespace = self.get_namespace().unwrap_or(request.namespace);
                 Senders::Clients
             }
-            Request::GetCredit { .. } => Senders::Clients,
+            Request::GetCredit { .. } => Senders::All,
             Request::Pull { database, .. } => {
                 self.confine_id(database);
                 Senders::Clients
@@ -127,10 +134,11 @@ impl Grant {
             (Senders::All, _)
             | (Senders::Clients, Self::Reader(_) | Self::Writer(_) | Self::Admin(_))
             | (Senders::Writers, Self::Writer(_) | Self::Admin(_))
+            | (Senders::Openers, Self::Writer(_) | Self::Admin(_) | Self::Node)
             | (Senders::Admins, Self::Admin(_))
             | (Senders::Nodes, Self::Node) => Ok(()),
             (Senders::Clients, _) => Err(Denial::NeedsClient),
-            (Senders::Writers, _) => Err(Denial::NeedsWriter),
+            (Senders::Writers | Senders::Openers, _) => Err(Denial::NeedsWriter),
             (Senders::Admins, _) => Err(Denial::NeedsAdmin),
             (Senders::Nodes, _) => Err(Denial::NeedsNode),
         }

@@ -37,6 +37,17 @@ pub enum ListPage {
     After(DatabaseId),
 }
 
+/// What a [`Request::Prepare`] does about a replacement's lease, which plays no part in safety.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum LeaseMode {
+    /// It is refused while another session has the lease.
+    Wait,
+    /// Its promise begins a lease, which each `Confirm` renews. It does not wait: rivals that each
+    /// have the lease of one replica would wait for each other forever.
+    Take,
+    Ignore,
+}
+
 /// A page, with the checksum that its writer computed.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct FetchedPage {
@@ -95,6 +106,7 @@ pub enum Request {
         config_epoch: u32,
         generation: Generation,
         only_if_exists: bool,
+        lease: LeaseMode,
     },
     /// Asks whether the replica has promised no generation above `generation`.
     Confirm {
@@ -126,6 +138,8 @@ pub enum Request {
         config_epoch: u32,
         token: u64,
         page: ListPage,
+        /// The page has only the names that start with it, and so may be empty before the last.
+        prefix: String,
     },
     /// Answered by `Transfer` parts or `Unavailable`.
     Pull {
@@ -214,6 +228,11 @@ pub enum Request {
     ListDue {
         token: u64,
         request: DueRequest,
+    },
+    /// From a reader that finds no durable head: asks the node to decide the log if an open has
+    /// abandoned it. It has no reply.
+    DecideTail {
+        database: DatabaseId,
     },
 }
 

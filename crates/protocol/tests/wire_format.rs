@@ -131,7 +131,13 @@ fn build_requests() -> Vec<Request> {
     let request = PullRequest { head: HEAD, durable_index, base_index: 22, is_paced: true };
     let others = [
         Request::Sync { database, config_epoch, generation, sent_index: 23, durable_index },
-        Request::Prepare { database, config_epoch, generation, only_if_exists: true },
+        Request::Prepare {
+            database,
+            config_epoch,
+            generation,
+            only_if_exists: true,
+            lease: pagegate_protocol::LeaseMode::Take,
+        },
         Request::Confirm { database, config_epoch, generation, token },
         Request::Query { database, config_epoch, token },
         Request::List {
@@ -140,7 +146,9 @@ fn build_requests() -> Vec<Request> {
             config_epoch,
             token,
             page: ListPage::First,
+            prefix: "room/".into(),
         },
+        Request::DecideTail { database },
         Request::Pull { database, token, request },
         Request::Copy { token, max_bytes: 46, is_paced: true, logs: vec![build_copy_request()] },
         Request::ListDue {

@@ -6,7 +6,7 @@
 //! has promised no later generation, because those replies are equal to acknowledgements.
 //!
 //! An open that was abandoned after its promises can leave no such head, and only another open
-//! decides the tail. The export makes that open once the abandoned attempt's timeout has passed:
+//! decides the tail. A node makes that open, at the reader's request, once the abandoned attempt's timeout has passed:
 //! that attempt can no longer become an owner, and its promise has fenced every earlier one. Only a
 //! rival that opens just then, with the abandoned counter or the next, can be stopped by it.
 

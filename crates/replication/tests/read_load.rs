@@ -148,8 +148,12 @@ impl Host {
         let (token, now) =
             (self.starts_ms.len() as u64, Duration::from_millis(self.network.now_ms));
         self.starts_ms.push(self.network.now_ms);
-        let request =
-            ReadRequest { page_indexes: vec![0; READ_PAGE_COUNT], min_flushed: 0, priority };
+        let request = ReadRequest {
+            page_indexes: vec![0; READ_PAGE_COUNT],
+            min_flushed: 0,
+            priority,
+            timeout: None,
+        };
         self.client.fetch_pages(get_session(session_index), token, request, now, &mut self.network);
     }
 

@@ -27,8 +27,8 @@ const MAX_BURST_LENGTH: usize = 48;
 /// How long an open waits for its prefetch. It then takes whatever has arrived.
 const PREFETCH_TIMEOUT: Duration = Duration::from_millis(300);
 
-/// Only every fourth database is ever deleted, so no delete can excuse a loss in the others.
-const DELETABLE_INTERVAL: u32 = 4;
+/// Only every fourth database is ever deleted or restored, so neither can excuse a loss in the others.
+pub(super) const DELETABLE_INTERVAL: u32 = 4;
 
 #[derive(Clone, Copy)]
 enum Operation {

@@ -135,10 +135,7 @@ impl Client {
         let index = self.recorder.record_call(name, None, Request::Export);
         let result = run_with_temporary_file(async |path| {
             self.run_command(Command::Export { name: name.into(), path: path.into() }).await?;
-            let connection = Connection::open_with_flags(path, OpenFlags::SQLITE_OPEN_READ_ONLY)?;
-            let result = Script::from_selection([true; TABLE_COUNT])
-                .run_with(|sql| connection.prepare_cached(sql))?;
-            Ok(Response::Exported(result.into_snapshot([true; TABLE_COUNT])))
+            read_file(path)
         });
         let result = result.await;
         let is_answered = !matches!(result, Err(Failure::Unavailable(_)));
@@ -177,6 +174,14 @@ impl Client {
             self.recorder.record_event(&Event::Backlog { peak_bytes, limit_bytes });
         }
     }
+}
+
+/// Reads an exported file with stock SQLite.
+pub(super) fn read_file(path: &Path) -> Result<Response, Failure> {
+    let connection = Connection::open_with_flags(path, OpenFlags::SQLITE_OPEN_READ_ONLY)?;
+    let result = Script::from_selection([true; TABLE_COUNT])
+        .run_with(|sql| connection.prepare_cached(sql))?;
+    Ok(Response::Exported(result.into_snapshot([true; TABLE_COUNT])))
 }
 
 /// `selection` marks the tables that a gated reply has read.

@@ -68,6 +68,23 @@ pub enum Request {
     Import(Write),
     /// Copies the pages to the host, whose next open of the database takes them.
     Prefetch,
+    /// Opens the database read-only, and reads it.
+    OpenReadOnly,
+    /// Reads it again through that handle, whose last read found `previous`.
+    ReadCopy {
+        previous: WriteId,
+    },
+    /// Takes a consistent point of all databases.
+    CreatePoint,
+    /// Reads the database at the point of this process's call `origin_index`, which is a
+    /// `CreatePoint`, or a `Restore` with its undo point.
+    ReadPoint {
+        origin_index: usize,
+    },
+    /// Rolls the database back to a point at which it had `state`, or did not exist.
+    Restore {
+        state: WriteId,
+    },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -130,6 +147,8 @@ pub enum Failure {
     RequiredCallFailed,
     /// The client closed the generation to open the database again, as the extension requires.
     Superseded,
+    /// The database of a read-only handle was deleted or restored.
+    Replaced,
     Unavailable(String),
     NotFound,
     StaleEpoch {

@@ -1,16 +1,19 @@
 //! A complete run on one machine: nodes, hosts, faults, final reads and the check.
 
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
-use pagegate_cli::local_cluster::{LocalCluster, LocalClusterOptions};
+use pagegate_cli::local_cluster::{ArchiveSetting, LocalCluster, LocalClusterOptions};
+use tokio::sync::watch;
+use tokio::task::JoinSet;
 use tokio::time::{Instant, timeout};
 
 use super::checker::{Promise, check_history};
 use super::host::{PROGRESS_TIMEOUT, generate_clock_id, verify_databases};
 use super::host_processes::HostProcesses;
 use super::nemesis::{Membership, Nemesis, SCRUB_INTERVAL};
+use super::operator::Operator;
 use super::options::LocalOptions;
 use super::{print_report, read_histories};
 use crate::system;
@@ -55,6 +58,7 @@ async fn run_in_directory(options: &LocalOptions, directory: &Path) -> Result<()
         shard_count: SHARD_COUNT,
         storage: Some(storage),
         controller,
+        archive: ArchiveSetting::Default,
         ..LocalClusterOptions::new(std::env::current_exe()?, directory.join("cluster"))
     })
     .await?;
@@ -64,12 +68,22 @@ async fn run_in_directory(options: &LocalOptions, directory: &Path) -> Result<()
     let (load, clock_id) = (options.load.clone(), generate_clock_id());
     let drivers = options.drivers.iter().cloned().map(Some);
     let drivers = (0..options.hosts).map(|_| None).chain(drivers).collect();
+    let (operator_path, (stop_sender, stop)) =
+        (directory.join("operator.jsonl"), watch::channel(false));
+    let operator =
+        Operator::new(cluster.get_config_path(), (&operator_path, clock_id), load.clone(), stop)?;
     let hosts = HostProcesses::start(drivers, cluster_path, directory, clock_id, load)?;
     let mut paths = hosts.list_history_paths();
+    paths.push(operator_path);
     let mut nemesis = Nemesis::new(cluster, hosts, membership, directory, options)?;
 
     let result = async {
-        inject_faults(&mut nemesis, options.duration).await?;
+        let mut operator_task = JoinSet::new();
+        operator_task.spawn(operator.run());
+        inject_faults(&mut nemesis, options.duration, &paths).await?;
+        stop_sender.send_replace(true);
+        let finish = timeout(PROGRESS_TIMEOUT * 4, operator_task.join_all()).await;
+        finish.context("the operator did not finish after the faults ended")?.remove(0)?;
         let finish = timeout(PROGRESS_TIMEOUT * 4, nemesis.hosts.finish_hosts());
         finish.await.context("a host did not finish after the faults ended")??;
         let processes = read_histories(&paths)?;
@@ -91,30 +105,37 @@ async fn run_in_directory(options: &LocalOptions, directory: &Path) -> Result<()
 
     let counts = fault_counts.iter().map(|(kind, count)| format!("{kind:?} {count}"));
     println!("Faults: {}\n", counts.collect::<Vec<_>>().join(", "));
-    let verdict = read_histories(&paths).and_then(|all| print_report(&check_history(&all)));
+    let verdict = read_histories(&paths).and_then(|processes| {
+        let report = check_history(&processes);
+        print_report(&report)?;
+        let unexercised = report.list_unexercised_by_operator();
+        ensure!(unexercised.is_empty(), "promises that no case exercised: {unexercised:?}");
+        Ok(())
+    });
     result.and(verdict)?;
     ensure!(fault_counts.values().all(|count| *count > 0), "a kind of fault was never injected");
     Ok(())
 }
 
-async fn inject_faults(nemesis: &mut Nemesis, duration: Duration) -> Result<()> {
+async fn inject_faults(nemesis: &mut Nemesis, duration: Duration, paths: &[PathBuf]) -> Result<()> {
     let start = Instant::now();
     nemesis.wait_for(WARMUP_TIME).await?;
     while start.elapsed() < duration
         || start.elapsed() < duration.saturating_add(MAX_EXTENSION)
-            && !is_coverage_complete(nemesis)?
+            && !is_coverage_complete(nemesis, paths)?
     {
         nemesis.run_round().await?;
     }
     Ok(())
 }
 
-fn is_coverage_complete(nemesis: &Nemesis) -> Result<bool> {
+fn is_coverage_complete(nemesis: &Nemesis, history_paths: &[PathBuf]) -> Result<bool> {
     if nemesis.fault_counts.values().any(|count| *count == 0) {
         return Ok(false);
     }
     // The hosts are still running, so only the counts are meaningful.
-    let report = check_history(&read_histories(&nemesis.hosts.list_history_paths())?);
+    let report = check_history(&read_histories(history_paths)?);
     let needs_finished_process = [Promise::Progress, Promise::WaitersAnswered];
-    Ok(report.list_unexercised().iter().all(|promise| needs_finished_process.contains(promise)))
+    Ok(report.list_unexercised().iter().all(|promise| needs_finished_process.contains(promise))
+        && report.list_unexercised_by_operator().is_empty())
 }

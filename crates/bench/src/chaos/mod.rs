@@ -2,7 +2,7 @@
 //! history against each [`checker::Promise`].
 //!
 //! `actor` generates the load, `client` and `handle` record it in a [`history`], and a `binding` runs it. On
-//! one machine, `local` starts the processes and `nemesis` injects the faults.
+//! one machine, `local` starts the processes, `nemesis` injects the faults, and `operator` restores rooms.
 
 mod actor;
 mod binding;
@@ -16,6 +16,7 @@ mod host;
 mod host_processes;
 mod local;
 mod nemesis;
+mod operator;
 mod options;
 mod script;
 

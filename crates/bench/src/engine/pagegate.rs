@@ -50,7 +50,7 @@ fn configure_host(
 pub async fn delete_databases(cluster_file: &Path, directory: &Path, prefix: &str) -> Result<()> {
     let config = configure_host(cluster_file, toml::Table::new(), &directory.join("deletion"))?;
     let host = &Host::connect(config).await?;
-    let names = host.list().await?.into_iter().map(|database| database.name.to_string());
+    let names = host.list("").await?.into_iter().map(|database| database.name.to_string());
     futures::stream::iter(names.filter(|name| name.starts_with(prefix)))
         .map(async |name| host.delete(&name).await)
         .buffer_unordered(CONCURRENT_DELETE_COUNT)

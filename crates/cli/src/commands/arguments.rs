@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use clap::{ArgGroup, Args, Parser, Subcommand};
 use humantime::parse_duration;
-use pagegate_archive::ArchiveUrl;
+use pagegate_archive::{ArchiveUrl, PointSelector};
 use pagegate_protocol::access::Label;
 use pagegate_protocol::admin::Latency;
 use pagegate_protocol::{DEFAULT_RANGES_PER_NODE, DatabaseName};
@@ -14,7 +14,9 @@ use pagegate_transport::config::DEFAULT_SHARD_COUNT;
 use pagegate_transport::expiry::{DEFAULT_LIFETIME_DAYS, MAX_LIFETIME_DAYS};
 
 use super::credential::CredentialCommand;
+use super::file_transfer::JobArguments;
 use super::history::HistoryArguments;
+use super::past::{RecoverArguments, RestoreArguments};
 use crate::process::LogFormat;
 
 /// Private SQLite databases that commit locally and become durable on replicated storage nodes.
@@ -53,17 +55,29 @@ pub enum Command {
     },
     /// Run SQL from standard input, and print rows once they are durable
     ///
-    /// Opening a database starts a new generation, which stops its current owner.
+    /// Queries leave the database's owner running. The first write or BEGIN stops it, as --create does.
     Sql {
         name: DatabaseName,
         /// Create the database if it does not exist
-        #[arg(long)]
+        #[arg(long, conflicts_with = "at")]
         create: bool,
+        /// Read the database as it was then: a point of `history`, an RFC 3339 time, or an age like 20m
+        #[arg(long, value_name = "POINT")]
+        at: Option<PointSelector>,
     },
     /// Create a database from a SQLite file, or one from each file in a directory
     ///
-    /// For a directory, NAME is a prefix: FILE/eu/42.db becomes NAME/eu/42.
-    Import { file: PathBuf, name: String },
+    /// For a directory, NAME is a prefix: FILE/eu/42.db becomes NAME/eu/42. A database that already
+    /// equals its file then counts as imported, so an interrupted command can be repeated.
+    Import {
+        file: PathBuf,
+        name: String,
+        /// Replace an existing database atomically, and stop its owner
+        #[arg(long)]
+        replace: bool,
+        #[command(flatten)]
+        jobs: JobArguments,
+    },
     /// Write a database to a SQLite file, without stopping its owner
     Export {
         name: String,
@@ -72,7 +86,17 @@ pub enum Command {
         /// which must hold no other database
         #[arg(long, short)]
         recursive: bool,
+        /// Write the database as it was then: a point of `history`, an RFC 3339 time, or an age like 20m
+        #[arg(long, value_name = "POINT")]
+        at: Option<PointSelector>,
+        #[command(flatten)]
+        jobs: JobArguments,
     },
+    /// Roll databases back in place, and print the point that undoes that
+    ///
+    /// It stops their owners. A database that was deleted since returns, and one that did not exist
+    /// then is deleted.
+    Restore(RestoreArguments),
     /// Print the name of every database
     List {
         /// Print only the names that start with this text
@@ -130,6 +154,10 @@ pub enum ClusterCommand {
         #[arg(long, value_name = "DURATION", default_value = "10m", value_parser = parse_duration)]
         timeout: Duration,
     },
+    /// Fill an empty cluster with one consistent point of another cluster's archive
+    ///
+    /// The cluster refuses hosts until this has completed. If it is interrupted, run it again.
+    Recover(RecoverArguments),
     /// Give the data of an earlier release a cluster id, once every node runs this release
     ///
     /// Until it publishes that id, the earlier release still opens every disk. It can be repeated.

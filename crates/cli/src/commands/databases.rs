@@ -15,8 +15,7 @@ use crate::admin::AdminClient;
 use crate::cluster_status::ClusterStatus;
 
 pub async fn list_databases(config_path: &Path, prefix: &str, is_json: bool) -> Result<()> {
-    let databases = connect_host(config_path).await?.list().await?.into_iter();
-    let databases = databases.filter(|info| info.name.as_str().starts_with(prefix));
+    let databases = connect_host(config_path).await?.list(prefix).await?.into_iter();
     if is_json {
         let entries = databases.map(|info| json!({"name": info.name, "file_size": info.file_size}));
         print_line(entries.collect::<serde_json::Value>())

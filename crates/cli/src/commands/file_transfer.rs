@@ -7,17 +7,19 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use futures_util::{StreamExt, stream};
-use indicatif::{ProgressBar, ProgressStyle};
-use pagegate::binding::{estimate_import_size, list_available_databases, matches_import};
-use pagegate::{Error, Host, StopReason};
-use pagegate_protocol::{DatabaseName, MAX_FILE_SIZE};
+use pagegate::binding::{count_transferred_bytes, list_available_databases, matches_import};
+use pagegate::{Error, Host, HostConfig, StopReason};
+use pagegate_protocol::DatabaseName;
 
 use super::file_names::{choose_paths, decode_file_name, is_name_file, write_name_file};
 use super::output::{format_error, print_diagnostic, print_line};
+use super::progress::Progress;
 use super::{connect_host, connect_host_with};
 use crate::process::listen_for_shutdown;
 
-const CONCURRENT_TRANSFER_COUNT: usize = 8;
+/// The `host_backlog_mib` of the import of one file. An eighth of it can wait in memory for a slow node.
+const FILE_BACKLOG_MIB: usize = 128;
+
 const DATABASE_EXTENSIONS: [&str; 3] = [".db", ".sqlite", ".sqlite3"];
 
 /// SQLite's files beside a database. An import reads them through that database.
@@ -25,48 +27,73 @@ const AUXILIARY_SUFFIXES: [&str; 3] = ["-wal", "-shm", "-journal"];
 
 const SQLITE_MAGIC: &[u8; 16] = b"SQLite format 3\0";
 
+#[derive(clap::Args)]
+pub struct JobArguments {
+    /// The number of databases that are transferred at once
+    #[arg(long, short, value_name = "N", default_value_t = 16, value_parser = clap::value_parser!(u16).range(1..=1024))]
+    jobs: u16,
+}
+
+impl JobArguments {
+    pub fn get_count(&self) -> usize {
+        self.jobs.into()
+    }
+}
+
 /// The file of each database to transfer.
-type Transfers = BTreeMap<DatabaseName, PathBuf>;
+pub type Transfers = BTreeMap<DatabaseName, PathBuf>;
 
 #[derive(Clone, Copy, PartialEq)]
-enum Attempt {
+pub enum Attempt {
     First,
     /// After a timeout, which may have left the first attempt's result in the store.
     Repeated,
 }
 
-enum Transfer {
+pub enum Transfer {
     Completed,
     /// With the note to print.
     Skipped(String),
 }
 
-pub async fn import_file(config_path: &Path, path: &Path, name: &DatabaseName) -> Result<()> {
-    import_database(&connect_importer(config_path, [path]).await?, name, path).await
+/// Starts a progress display that counts the bytes of `host`.
+pub fn start_progress(
+    host: &Host,
+    past_participle: &'static str,
+    database_count: usize,
+) -> Progress {
+    let host = host.clone();
+    Progress::start(past_participle, database_count, move || count_transferred_bytes(&host))
+}
+
+pub async fn import_file(
+    config_path: &Path,
+    path: &Path,
+    name: &DatabaseName,
+    replaces: bool,
+) -> Result<()> {
+    let limit_backlog = |config: &mut HostConfig| {
+        config.host_backlog_mib = config.host_backlog_mib.min(FILE_BACKLOG_MIB)
+    };
+    let host = connect_host_with(config_path, limit_backlog).await?;
+    let _progress = start_progress(&host, "imported", 1);
+    import_database(&host, name, path, replaces).await
 }
 
 pub async fn export_file(config_path: &Path, name: &DatabaseName, path: &Path) -> Result<()> {
-    ensure!(!path.is_dir(), "{path:?} is a directory; give a file name, or use --recursive");
-    cancel_at_signal(export_database(&connect_host(config_path).await?, name, path)).await
+    check_not_directory(path)?;
+    let host = connect_host(config_path).await?;
+    let _progress = start_progress(&host, "exported", 1);
+    cancel_at_signal(export_database(&host, name, path)).await
 }
 
-/// Connects a host whose backlog can hold the largest file of `paths`, so that every export can be
-/// restored with the configuration that wrote its database.
-async fn connect_importer<'a>(
-    config_path: &Path,
-    paths: impl IntoIterator<Item = &'a Path>,
-) -> Result<Host> {
-    let max_size = paths.into_iter().map(estimate_import_size).max().unwrap_or(0);
-    // A commit may fill seven eighths of the backlog, and is slightly larger than its pages.
-    let required_mib = (max_size.min(MAX_FILE_SIZE) * 5 / 4).div_ceil(1 << 20) as usize;
-    connect_host_with(config_path, |config| {
-        config.host_backlog_mib = config.host_backlog_mib.max(required_mib);
-    })
-    .await
+pub fn check_not_directory(path: &Path) -> Result<()> {
+    ensure!(!path.is_dir(), "{path:?} is a directory; give a file name, or use --recursive");
+    Ok(())
 }
 
 /// Drops `export` at SIGINT or SIGTERM, which removes its temporary files.
-async fn cancel_at_signal(export: impl Future<Output = Result<()>>) -> Result<()> {
+pub async fn cancel_at_signal(export: impl Future<Output = Result<()>>) -> Result<()> {
     let signal = listen_for_shutdown()?;
     tokio::select! {
         result = export => result,
@@ -75,55 +102,71 @@ async fn cancel_at_signal(export: impl Future<Output = Result<()>>) -> Result<()
 }
 
 /// Imports each file below `directory` as `prefix/` plus its relative path, without its extension.
-pub async fn import_directory(config_path: &Path, directory: &Path, prefix: &str) -> Result<()> {
+/// A database that already equals its file counts as imported, so an interrupted run can be repeated.
+pub async fn import_directory(
+    config_path: &Path,
+    (directory, prefix): (&Path, &str),
+    replaces: bool,
+    job_count: usize,
+) -> Result<()> {
     let (mut transfers, mut refusals) = (Transfers::new(), Vec::new());
     collect_files(directory, &normalize_prefix(prefix), &mut transfers, &mut refusals)?;
     ensure!(transfers.len() + refusals.len() > 0, "directory {directory:?} has no files");
-    let host = connect_importer(config_path, transfers.values().map(PathBuf::as_path)).await?;
-    let host = &host;
-    run_transfers("imported", &transfers, refusals, |name, path, attempt| async move {
-        match import_database(host, name, path).await {
-            Err(error)
-                if attempt == Attempt::Repeated
-                    && matches!(error.downcast_ref(), Some(Error::AlreadyExists(_))) =>
-            {
-                let comparison = matches_import(host, path.to_owned(), name.clone()).await;
-                let describe = || format!("cannot compare {path:?} with {:?}", name.as_str());
-                if !comparison.with_context(describe)? {
-                    return Err(error.context("the stored database differs from the file"));
-                }
-                Ok(Transfer::Completed)
+    let host = &connect_host(config_path).await?;
+    let import = |name: &DatabaseName, path: &Path, attempt| {
+        let (name, path) = (name.clone(), path.to_owned());
+        async move {
+            let has_same_contents = async || {
+                let comparison = matches_import(host, path.clone(), name.clone()).await;
+                comparison
+                    .with_context(|| format!("cannot compare {path:?} with {:?}", name.as_str()))
+            };
+            // The first attempt may have taken effect, and a second would undo later commits.
+            if replaces && attempt == Attempt::Repeated {
+                ensure!(
+                    has_same_contents().await?,
+                    "{:?} differs from {path:?} after a timeout: either it was not replaced, or it \
+                     has changed since",
+                    name.as_str()
+                );
+                return Ok(Transfer::Completed);
             }
-            result => result.map(|()| Transfer::Completed),
+            match import_database(host, &name, &path, replaces).await {
+                Err(error) if matches!(error.downcast_ref(), Some(Error::AlreadyExists(_))) => {
+                    if !has_same_contents().await? {
+                        return Err(error.context("the stored database differs from the file"));
+                    }
+                    Ok(Transfer::Completed)
+                }
+                result => result.map(|()| Transfer::Completed),
+            }
         }
-    })
-    .await
+    };
+    let progress = start_progress(host, "imported", transfers.len() + refusals.len());
+    run_transfers((progress, job_count), &transfers, refusals, import).await
 }
 
 /// Exports each database under `prefix/` to a file that [`import_directory`] maps back to its name.
 /// Refuses a `directory` from which an import would also restore another database.
-pub async fn export_directory(config_path: &Path, prefix: &str, directory: &Path) -> Result<()> {
+pub async fn export_directory(
+    config_path: &Path,
+    prefix: &str,
+    directory: &Path,
+    job_count: usize,
+) -> Result<()> {
     let host = connect_host(config_path).await?;
     let prefix = normalize_prefix(prefix);
-    let (databases, shard_errors) = list_available_databases(&host).await?;
-    let mut names: Vec<_> = databases.into_iter().map(|database| database.name).collect();
-    names.retain(|name| name.as_str().starts_with(&prefix));
+    let (databases, shard_errors) = list_available_databases(&host, &prefix).await?;
+    let names: Vec<_> = databases.into_iter().map(|database| database.name).collect();
     if names.is_empty() {
         let error = shard_errors.into_iter().next().map(anyhow::Error::from);
         return Err(error.unwrap_or_else(|| anyhow!("no database name starts with {prefix:?}")));
     }
-    pagegate_fs::create_directory(directory)
-        .with_context(|| format!("cannot create {directory:?}"))?;
-    let relative_names: Vec<_> = names.iter().map(|name| &name.as_str()[prefix.len()..]).collect();
-    let paths = choose_paths(directory, &relative_names)
-        .with_context(|| format!("cannot create files in {directory:?}"))?;
-    let transfers: Transfers = names.into_iter().zip(paths).collect();
     // Any other file may belong to an unavailable shard. That export fails in the end.
-    if shard_errors.is_empty() {
-        check_no_other_database(directory, &transfers.values().map(PathBuf::as_path).collect())?;
-    }
+    let transfers = plan_export(names, &prefix, directory, shard_errors.is_empty())?;
     let (host, prefix_length) = (&host, prefix.len());
-    let export = run_transfers("exported", &transfers, Vec::new(), |name, path, _| async move {
+    let jobs = (start_progress(host, "exported", transfers.len()), job_count);
+    let export = run_transfers(jobs, &transfers, Vec::new(), |name, path, _| async move {
         write_name_file(path, &name.as_str()[prefix_length..])?;
         match export_database(host, name, path).await {
             Err(error) if matches!(error.downcast_ref(), Some(Error::NotFound(_))) => {
@@ -146,6 +189,26 @@ pub async fn export_directory(config_path: &Path, prefix: &str, directory: &Path
         bail!("the export lacks every database of {shard_count} unavailable shards");
     }
     result
+}
+
+/// Creates `directory`, and chooses a file in it for each of `names`, which start with `prefix`. If
+/// `is_complete`, the directory must have no other database.
+pub fn plan_export(
+    names: Vec<DatabaseName>,
+    prefix: &str,
+    directory: &Path,
+    is_complete: bool,
+) -> Result<Transfers> {
+    pagegate_fs::create_directory(directory)
+        .with_context(|| format!("cannot create {directory:?}"))?;
+    let relative_names: Vec<_> = names.iter().map(|name| &name.as_str()[prefix.len()..]).collect();
+    let paths = choose_paths(directory, &relative_names)
+        .with_context(|| format!("cannot create files in {directory:?}"))?;
+    let transfers: Transfers = names.into_iter().zip(paths).collect();
+    if is_complete {
+        check_no_other_database(directory, &transfers.values().map(PathBuf::as_path).collect())?;
+    }
+    Ok(transfers)
 }
 
 /// Fails at the first database file below `directory` that [`collect_files`] would find and that is
@@ -189,8 +252,16 @@ fn strip_database_extension(file_name: &str) -> Option<&str> {
     DATABASE_EXTENSIONS.iter().find_map(|suffix| file_name.strip_suffix(suffix))
 }
 
-async fn import_database(host: &Host, name: &DatabaseName, path: &Path) -> Result<()> {
-    let result = host.import(path, name.as_str()).await;
+async fn import_database(
+    host: &Host,
+    name: &DatabaseName,
+    path: &Path,
+    replaces: bool,
+) -> Result<()> {
+    let result = match replaces {
+        true => host.replace(path, name.as_str()).await,
+        false => host.import(path, name.as_str()).await,
+    };
     result.with_context(|| format!("cannot import {path:?} as {:?}", name.as_str()))
 }
 
@@ -203,39 +274,37 @@ async fn export_database(host: &Host, name: &DatabaseName, path: &Path) -> Resul
 ///
 /// On a slow link a transfer can time out behind the data of the others, so it is repeated alone. A
 /// timeout of that attempt means that the store is unavailable, and ends the repetitions.
-async fn run_transfers<'a, F: Future<Output = Result<Transfer>>>(
-    past_participle: &str,
+pub async fn run_transfers<'a, F: Future<Output = Result<Transfer>>>(
+    (progress, job_count): (Progress, usize),
     transfers: &'a Transfers,
     refusals: Vec<anyhow::Error>,
     transfer: impl Fn(&'a DatabaseName, &'a Path, Attempt) -> F,
 ) -> Result<()> {
-    let style = ProgressStyle::with_template("{wide_bar} {pos}/{len} databases, {eta} remaining")?;
     let total_count = transfers.len() + refusals.len();
-    let progress = ProgressBar::new(total_count as u64).with_style(style);
     let (mut completed_count, mut failure_count) = (0, 0);
     let mut report_result = |result: Result<Transfer>| {
         match result {
             Ok(Transfer::Completed) => completed_count += 1,
-            Ok(Transfer::Skipped(note)) => progress.suspend(|| print_diagnostic(note)),
+            Ok(Transfer::Skipped(note)) => progress.print_note(note),
             Err(error) => {
                 failure_count += 1;
                 let message = format!("error: {}", format_error(&error));
-                progress.suspend(|| print_diagnostic(message));
+                progress.print_note(message);
             }
         }
-        progress.inc(1);
+        progress.count_database();
     };
     refusals.into_iter().map(Err).for_each(&mut report_result);
     let transfer = &transfer;
     let mut results = stream::iter(transfers)
         .map(|(name, path)| async move { (name, path, transfer(name, path, Attempt::First).await) })
-        .buffer_unordered(CONCURRENT_TRANSFER_COUNT);
+        .buffer_unordered(job_count);
     let mut timeouts = Vec::new();
     while let Some((name, path, result)) = results.next().await {
         match result {
             Err(error) if is_timeout(&error) => {
                 let note = format!("will be repeated: {}", format_error(&error));
-                progress.suspend(|| print_diagnostic(note));
+                progress.print_note(note);
                 timeouts.push((name, path, error));
             }
             result => report_result(result),
@@ -250,7 +319,8 @@ async fn run_transfers<'a, F: Future<Output = Result<Transfer>>>(
         is_store_available = !result.as_ref().is_err_and(is_timeout);
         report_result(result);
     }
-    progress.finish_and_clear();
+    let past_participle = progress.past_participle;
+    drop(progress);
     print_line(format_args!("{past_participle} {completed_count} databases"))?;
     ensure!(failure_count == 0, "{failure_count} of {total_count} databases failed");
     Ok(())
@@ -264,7 +334,7 @@ fn is_timeout(error: &anyhow::Error) -> bool {
     })
 }
 
-fn normalize_prefix(prefix: &str) -> String {
+pub fn normalize_prefix(prefix: &str) -> String {
     if prefix.is_empty() || prefix.ends_with('/') { prefix.into() } else { format!("{prefix}/") }
 }
 
@@ -346,14 +416,19 @@ mod tests {
         let build_entry = |index| (format!("room-{index}").parse().unwrap(), PathBuf::new());
         let transfers: Transfers = (0..20).map(build_entry).collect();
         let (running_count, attempt_count) = (&Cell::new(0), &Cell::new(0));
-        let result = run_transfers("copied", &transfers, Vec::new(), |_, _, _| async move {
-            attempt_count.set(attempt_count.get() + 1);
-            let other_count = running_count.replace(running_count.get() + 1);
-            tokio::task::yield_now().await;
-            running_count.set(running_count.get() - 1);
-            ensure!(other_count < capacity, Error::Unavailable("timeout".into()));
-            Ok(Transfer::Completed)
-        });
+        let result = run_transfers(
+            (Progress::start("copied", 20, || 0), 8),
+            &transfers,
+            Vec::new(),
+            |_, _, _| async move {
+                attempt_count.set(attempt_count.get() + 1);
+                let other_count = running_count.replace(running_count.get() + 1);
+                tokio::task::yield_now().await;
+                running_count.set(running_count.get() - 1);
+                ensure!(other_count < capacity, Error::Unavailable("timeout".into()));
+                Ok(Transfer::Completed)
+            },
+        );
         (result.await, attempt_count.get())
     }
 

@@ -43,6 +43,7 @@ pub async fn run_history(config_path: Result<&Path>, arguments: HistoryArguments
     if let Some(HistoryCommand::CreatePoint { timeout }) = arguments.command {
         return print_line(AdminClient::from_file(config_path?)?.create_point(timeout).await?);
     }
+    let own_config_path = config_path.as_ref().ok().copied().filter(|_| arguments.from.is_none());
     let archive = match &arguments.from {
         Some(url) => Archive::discover(url).await?,
         None => {
@@ -56,7 +57,9 @@ pub async fn run_history(config_path: Result<&Path>, arguments: HistoryArguments
     let points = archive.list_points().await?;
     let states = match &arguments.name {
         Some(name) => {
-            let states = archive.read_history(&points, name.to_id()).await;
+            let namespace = super::past::find_namespace(own_config_path, &archive).await?;
+            let id = name.to_id().to_namespace(namespace);
+            let states = archive.read_history(&points, id).await;
             states.with_context(|| format!("cannot read the history of {:?}", name.as_str()))?
         }
         None => Vec::new(),

@@ -12,13 +12,16 @@ mod history;
 mod maintenance;
 mod membership;
 mod output;
+mod past;
 mod placement;
+mod progress;
 mod sql;
 
 use std::io::Write;
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 use std::sync::OnceLock;
+use std::time::Duration;
 
 use anyhow::{Context, Result};
 use clap::Parser;
@@ -43,7 +46,12 @@ static NAMESPACE: OnceLock<Label> = OnceLock::new();
 
 /// Runs the command in the process's arguments. A usage error exits with 2, and any other with 1.
 pub fn run_command_line() -> ExitCode {
-    let arguments = Arguments::parse();
+    run_arguments(std::env::args_os())
+}
+
+/// As [`run_command_line`]. The first of `arguments` is the program's name.
+pub fn run_arguments(arguments: impl Iterator<Item = std::ffi::OsString>) -> ExitCode {
+    let arguments = Arguments::parse_from(arguments);
     let is_node = matches!(arguments.command, Command::Store { .. });
     let (result, log_format) = match &arguments.command {
         Command::Store { config, log_format } => {
@@ -102,6 +110,9 @@ async fn run_command(command: Command, config_path: Option<PathBuf>) -> Result<(
         Command::Cluster(ClusterCommand::Create { timeout }) => {
             founding::found_cluster(FoundingKind::Create, get_config_path()?, vec![], timeout).await
         }
+        Command::Cluster(ClusterCommand::Recover(arguments)) => {
+            past::recover_cluster(get_config_path()?, arguments).await
+        }
         Command::Cluster(ClusterCommand::Upgrade { timeout, lost }) => {
             let lost_ids = lost.into_iter().map(NodeId).collect();
             founding::found_cluster(FoundingKind::Upgrade, get_config_path()?, lost_ids, timeout)
@@ -149,19 +160,39 @@ async fn run_command(command: Command, config_path: Option<PathBuf>) -> Result<(
         Command::Fault { node, fault } => {
             load_admin()?.inject_fault(node.map(NodeId), build_fault(fault)).await
         }
-        Command::Sql { name, create } => sql::run_shell(get_config_path()?, &name, create).await,
-        Command::Import { file, name } if file.is_dir() => {
-            file_transfer::import_directory(get_config_path()?, &file, &name).await
+        Command::Sql { name, at: Some(selector), .. } => {
+            past::run_shell(get_config_path()?, &name, &selector).await
         }
-        Command::Import { file, name } => {
-            file_transfer::import_file(get_config_path()?, &file, &name.parse()?).await
+        Command::Sql { name, create, at: None } => {
+            let source = if create { sql::Source::ExistingOrCreate } else { sql::Source::Existing };
+            sql::run_shell(get_config_path()?, &name, source).await
         }
-        Command::Export { name, file, recursive: true } => {
-            file_transfer::export_directory(get_config_path()?, &name, &file).await
+        Command::Import { file, name, replace, jobs } if file.is_dir() => {
+            file_transfer::import_directory(
+                get_config_path()?,
+                (&file, &name),
+                replace,
+                jobs.get_count(),
+            )
+            .await
         }
-        Command::Export { name, file, recursive: false } => {
-            file_transfer::export_file(get_config_path()?, &name.parse()?, &file).await
+        Command::Import { file, name, replace, .. } => {
+            file_transfer::import_file(get_config_path()?, &file, &name.parse()?, replace).await
         }
+        Command::Export { name, file, recursive, at, jobs } => {
+            let (path, job_count) = (get_config_path()?, jobs.get_count());
+            match (at, recursive) {
+                (None, true) => {
+                    file_transfer::export_directory(path, &name, &file, job_count).await
+                }
+                (None, false) => file_transfer::export_file(path, &name.parse()?, &file).await,
+                (Some(at), true) => {
+                    past::export_directory(path, (&name, &at), &file, job_count).await
+                }
+                (Some(at), false) => past::export_file(path, (&name.parse()?, &at), &file).await,
+            }
+        }
+        Command::Restore(arguments) => past::restore_databases(get_config_path()?, arguments).await,
         Command::List { prefix, json } => {
             databases::list_databases(get_config_path()?, &prefix.unwrap_or_default(), json).await
         }
@@ -209,6 +240,8 @@ fn load_host_config(config_path: &Path) -> Result<HostConfig> {
     let mut config = HostConfig::from_file(config_path)?;
     // The port belongs to the application, which may run on this machine with the same file.
     config.metrics_listen = None;
+    // An import is one long call, and has its own progress line.
+    config.slow_call_threshold = Duration::from_secs(24 * 3600);
     config.select_namespace(NAMESPACE.get().cloned());
     Ok(config)
 }

@@ -218,7 +218,8 @@ async fn directory_export_skips_a_database_that_is_deleted_meanwhile() {
     for name in &names {
         cluster.run_sql(name, "CREATE TABLE t AS SELECT 1 AS x").await;
     }
-    let export = || cluster.build_command(&["export", "-r", "", format_path(&directory)]);
+    let export =
+        || cluster.build_command(&["export", "-r", "", format_path(&directory), "--jobs", "8"]);
     export().expect_success().await;
     fs::remove_file(directory.join("room-8.db")).unwrap();
 
@@ -301,9 +302,12 @@ async fn import_without_acknowledgements(cluster: &TestCluster, change_sql: &str
     let import = cluster.build_command(&["import", format_path(&directory), ""]);
     let command = import.with_cluster(&config_path).spawn();
     wait_until("the import sends its pages", async || *is_held.borrow()).await;
-    source.execute_batch(change_sql).unwrap();
     cluster.inject_fault(None, Fault::DropAcks(UNTIL_CLEARED)).await;
     is_released.send_replace(true);
+    let host = cluster.connect_host().await;
+    let is_stored = async || host.get_database_status("room").await.is_ok();
+    wait_until("the nodes have the file", is_stored).await;
+    source.execute_batch(change_sql).unwrap();
     let completion = command.wait_for_exit().await;
     cluster.inject_fault(None, Fault::Clear).await;
     assert!(completion.stderr.contains("will be repeated"), "{completion:?}");

@@ -4,6 +4,7 @@ mod cluster;
 mod databases;
 mod file_transfer;
 mod operations;
+mod read_only;
 mod sql;
 mod sql_differential;
 #[path = "../support/mod.rs"]

@@ -11,7 +11,7 @@ use super::*;
 use crate::support::ledger::Ledger;
 
 async fn list_names(host: &Host) -> Vec<String> {
-    host.list().await.unwrap().into_iter().map(|info| info.name.to_string()).collect()
+    host.list("").await.unwrap().into_iter().map(|info| info.name.to_string()).collect()
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -65,7 +65,7 @@ async fn one_name_is_a_separate_database_in_each_namespace() {
     };
     let mut usages = Vec::new();
     for (namespace, host) in ["default", "a", "b"].into_iter().zip(&hosts) {
-        let sizes: Vec<_> = host.list().await.unwrap().iter().map(|it| it.file_size).collect();
+        let sizes: Vec<_> = host.list("").await.unwrap().iter().map(|it| it.file_size).collect();
         let bytes: u64 = sizes.iter().sum();
         usages.push(
             serde_json::json!({"namespace": namespace, "databases": sizes.len(), "bytes": bytes}),
@@ -112,6 +112,7 @@ async fn a_listing_of_several_pages_has_each_name_of_its_namespace_once() {
 /// Asks for the databases of namespace 1.
 fn build_list_request() -> Request {
     Request::List {
+        prefix: String::new(),
         namespace: 1.try_into().unwrap(),
         shard: pagegate_protocol::ShardId(0),
         config_epoch: 1,
@@ -132,7 +133,13 @@ async fn send_requests_for(client: &mut RpcClient, database: DatabaseId, epoch: 
     let pull = Request::Pull { database, token, request: PullRequest::default() };
     let reply = call_node(client, &pull).await.unwrap();
     assert!(matches!(reply, Reply::Unavailable { .. }), "{reply:?}");
-    let prepare = Request::Prepare { database, config_epoch, generation, only_if_exists: false };
+    let prepare = Request::Prepare {
+        database,
+        config_epoch,
+        generation,
+        only_if_exists: false,
+        lease: pagegate_protocol::LeaseMode::Wait,
+    };
     let reply = call_node(client, &prepare).await.unwrap();
     assert!(
         matches!(&reply, Reply::Promise { state, .. } if **state == LogState::default()),
@@ -172,8 +179,13 @@ async fn the_stored_identifier_of_another_namespace_reaches_none_of_its_database
             (0..3).flat_map(|index| ids.map(|id| (index, id.to_namespace(namespace))))
         {
             let generation = Generation { epoch: u64::MAX, counter: 1, nonce: 1 << 20 };
-            let request =
-                Request::Prepare { database, config_epoch: 1, generation, only_if_exists: false };
+            let request = Request::Prepare {
+                database,
+                config_epoch: 1,
+                generation,
+                only_if_exists: false,
+                lease: pagegate_protocol::LeaseMode::Wait,
+            };
             let reply = call_node(&mut clients[client], &request).await.unwrap();
             assert!(
                 matches!(reply, Reply::Promise { is_promised: true, .. } | Reply::Fenced { .. }),

@@ -27,21 +27,22 @@ use Class::*;
 fn list_permitted_classes(request: &Request) -> &'static [Class] {
     match request {
         Request::GetMap { .. }
+        | Request::Query { .. }
+        | Request::GetCredit { .. }
         | Request::Controller { .. }
         | Request::Admin { request: AdminRequest::GetStatus, .. } => &[Reader, Writer, Node, Admin],
-        Request::Query { .. }
+        Request::DecideTail { .. }
         | Request::List { .. }
         | Request::ListDue { .. }
         | Request::Pull { .. }
         | Request::ReadChanges { .. }
-        | Request::GetCredit { .. }
         | Request::Admin { request: AdminRequest::GetUsage { .. }, .. } => &[Reader, Writer, Admin],
-        Request::Append { .. }
-        | Request::Sync { .. }
-        | Request::Prepare { .. }
-        | Request::Confirm { .. }
-        | Request::Read { .. }
-        | Request::ReportSilentNodes(_) => &[Writer, Admin],
+        Request::Append { .. } | Request::Sync { .. } | Request::Prepare { .. } => {
+            &[Writer, Node, Admin]
+        }
+        Request::Confirm { .. } | Request::Read { .. } | Request::ReportSilentNodes(_) => {
+            &[Writer, Admin]
+        }
         Request::Admin { request: AdminRequest::Archive(_), .. } => &[Node, Admin],
         Request::Admin { .. } | Request::PrepareHistory { .. } => &[Admin],
         Request::Probe { .. }

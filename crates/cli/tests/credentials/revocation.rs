@@ -78,7 +78,7 @@ async fn the_procedure_for_a_leaked_key_stops_its_holder_and_loses_no_ticket_of_
     assert_denied(leaked_host.open("room/0/0"), REVOKED).await;
     assert_denied(leaked_host.open_or_create("room/0/0"), REVOKED).await;
     assert_denied(leaked_host.delete("room/0/0"), REVOKED).await;
-    assert_denied(leaked_host.list(), REVOKED).await;
+    assert_denied(leaked_host.list(""), REVOKED).await;
     assert_denied(leaked_host.prefetch("room/0/0"), REVOKED).await;
     assert_denied(leaked_host.export("room/0/0", cluster.get_scratch_path("x.db")), REVOKED).await;
     assert_denied(connect_host(&paths[2]), REVOKED).await;
@@ -93,7 +93,7 @@ async fn the_procedure_for_a_leaked_key_stops_its_holder_and_loses_no_ticket_of_
 
     // A host that was missed continues with the new key, without a restart.
     replace_key(&new_path, &paths[2]);
-    wait_until("the new key is in use", async || leaked_host.list().await.is_ok()).await;
+    wait_until("the new key is in use", async || leaked_host.list("").await.is_ok()).await;
     Ledger::recover(&leaked_host, "leaked", 2..=2).await.commit_durably(1).await;
 }
 
@@ -145,7 +145,13 @@ async fn a_node_with_an_old_or_empty_disk_serves_nothing_to_a_revoked_credential
     for request in [
         Request::Pull { database, token, request: PullRequest::default() },
         Request::Query { database, config_epoch, token },
-        Request::Prepare { database, config_epoch, generation, only_if_exists: false },
+        Request::Prepare {
+            database,
+            config_epoch,
+            generation,
+            only_if_exists: false,
+            lease: pagegate_protocol::LeaseMode::Wait,
+        },
     ] {
         let reply = call_node(&mut client, &request).await.unwrap();
         assert!(matches!(reply, Reply::Unavailable { .. }), "{reply:?}");

@@ -111,7 +111,7 @@ async fn assert_expected_contents(cluster: &TestCluster, version: &str) {
     let host = cluster.connect_host().await;
     let mut scripts = read_files(&get_fixture_directory(version).join("expected"));
     let ticket = scripts.remove("ticket").map(|bytes| String::from_utf8(bytes).unwrap());
-    let names = host.list().await.unwrap().into_iter().map(|info| format!("{}.sql", info.name));
+    let names = host.list("").await.unwrap().into_iter().map(|info| format!("{}.sql", info.name));
     assert_eq!(names.collect::<Vec<_>>(), scripts.keys().cloned().collect::<Vec<_>>());
     assert!(matches!(host.open(DELETED_NAME).await, Err(Error::NotFound(_))));
     for (file_name, script) in &scripts {

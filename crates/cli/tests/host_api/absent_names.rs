@@ -17,7 +17,13 @@ async fn send_prepare(cluster: &TestCluster, name: &str, index: usize) -> bool {
     let database = name.parse::<DatabaseName>().unwrap().to_id();
     let generation = Generation { epoch: 0, counter: 1 << 50, nonce: 1 << 20 };
     let mut client = RpcClient::connect(&connector, &config.nodes[index]).await.unwrap();
-    let request = Request::Prepare { database, config_epoch: 1, generation, only_if_exists: false };
+    let request = Request::Prepare {
+        database,
+        config_epoch: 1,
+        generation,
+        only_if_exists: false,
+        lease: pagegate_protocol::LeaseMode::Wait,
+    };
     client.send(&request).await.unwrap();
     matches!(client.receive().await.unwrap(), Reply::Promise { .. })
 }

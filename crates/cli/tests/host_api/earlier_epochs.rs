@@ -52,7 +52,7 @@ async fn queries_count_a_quorum_of_an_earlier_epoch() {
     run_durably(&mut db, "CREATE TABLE item (id)").await;
     let version = install_map_on_one_node(&cluster).await;
     wait_until("the host has the map", async || {
-        host.list().await.unwrap();
+        host.list("").await.unwrap();
         has_map_version(&host, version)
     })
     .await;
@@ -61,7 +61,7 @@ async fn queries_count_a_quorum_of_an_earlier_epoch() {
         let mut db = host.open_with("room", OpenOptions { create: false, epoch }).await.unwrap();
         run_durably(&mut db, "INSERT INTO item VALUES (1)").await;
     }
-    assert_eq!(host.list().await.unwrap().len(), 1);
+    assert_eq!(host.list("").await.unwrap().len(), 1);
     assert_eq!(host.get_database_status("room").await.unwrap().commit_sequence, 3);
     host.export("room", cluster.get_scratch_path("room.db")).await.unwrap();
     host.delete("room").await.unwrap();
@@ -76,5 +76,5 @@ async fn new_host_counts_a_quorum_of_an_earlier_epoch() {
     assert!(has_map_version(&host, version));
     partition_majority(&cluster, false).await;
     host.open_or_create("room").await.unwrap();
-    assert_eq!(host.list().await.unwrap().len(), 1);
+    assert_eq!(host.list("").await.unwrap().len(), 1);
 }

@@ -105,7 +105,7 @@ async fn bad_source_is_refused_and_publishes_nothing() {
     fs::copy(cluster.get_scratch_path("wal.db-wal"), cluster.get_scratch_path("bad.db-wal"))
         .unwrap();
     assert!(matches!(host.import(&path, "room").await, Err(Error::InvalidFile { .. })));
-    assert_eq!(host.list().await.unwrap(), []);
+    assert_eq!(host.list("").await.unwrap(), []);
 
     let db = host.open_or_create("room").await.unwrap();
     assert!(matches!(host.import(&valid_path, "room").await, Err(Error::AlreadyExists(_))));
@@ -359,7 +359,7 @@ async fn import_waits_for_a_slow_member_and_completes_without_a_paused_or_dead_o
     host.import(&path, "paused").await.unwrap();
     cluster.kill_node(2).unwrap();
     host.import(&path, "dead").await.unwrap();
-    assert_eq!(host.list().await.unwrap().len(), 3);
+    assert_eq!(host.list("").await.unwrap().len(), 3);
 }
 
 #[tokio::test(flavor = "multi_thread")]

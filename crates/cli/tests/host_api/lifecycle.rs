@@ -131,7 +131,7 @@ async fn catalog_calls_work_with_one_node_down() {
     let status = host.get_database_status(kept.name().as_str()).await.unwrap();
     assert_eq!((status.generation, status.commit_sequence), (kept.generation(), kept.flushed()));
     let listed: Vec<_> =
-        host.list().await.unwrap().into_iter().map(|info| (info.name, info.file_size)).collect();
+        host.list("").await.unwrap().into_iter().map(|info| (info.name, info.file_size)).collect();
     assert_eq!(listed, [(status.name, status.file_size)]);
     kept.confirm_ownership().await.unwrap();
 
@@ -152,7 +152,7 @@ async fn unreachable_store_stops_generations_and_times_out_calls() {
     wait_until("the backlog is free", async || host.get_statistics().backlog_bytes == 0).await;
 
     let host = cluster.connect_host_with(|config| config.open_timeout = timeout / 10).await;
-    for error in [host.open("room").await.unwrap_err(), host.list().await.unwrap_err()] {
+    for error in [host.open("room").await.unwrap_err(), host.list("").await.unwrap_err()] {
         assert!(matches!(error, Error::Unavailable(_)) && error.is_retryable(), "{error}");
     }
 }
@@ -180,6 +180,31 @@ async fn invalid_configuration_and_foreign_credential_are_reported() {
     table["nodes"] = other_table["nodes"].clone();
     let error = Host::connect(load_config(table.to_string()).unwrap()).await.unwrap_err();
     assert!(matches!(error, Error::Connect(_)), "{error}");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn open_waits_for_its_schema_beyond_the_durability_timeout() {
+    let cluster = TestCluster::start().await;
+    cluster.run_sql("room", &build_seed_sql(1)).await;
+    let host =
+        cluster.connect_host_with(|it| it.durability_timeout = Duration::from_millis(200)).await;
+    cluster.inject_fault(None, Fault::SetLatency("400ms".parse().unwrap())).await;
+    let mut db = host.open("room").await.unwrap();
+    assert_eq!(query_value::<i64>(&mut db, "SELECT count(*) FROM sqlite_schema").await, 1);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn list_returns_only_the_names_with_its_prefix() {
+    let cluster = TestCluster::start().await;
+    let host = cluster.connect_host().await;
+    for name in ["eu", "eu/1", "eu/2", "eu/3", "europe/1", "us/1"] {
+        host.open_or_create(name).await.unwrap().close().await.unwrap();
+    }
+    host.delete("eu/2").await.unwrap();
+    for (prefix, expected) in [("eu/", &["eu/1", "eu/3"][..]), ("u", &["us/1"]), ("asia", &[])] {
+        let databases = host.list(prefix).await.unwrap();
+        assert_eq!(databases.iter().map(|it| it.name.as_str()).collect::<Vec<_>>(), expected);
+    }
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -13,6 +13,8 @@ mod overload;
 mod pages;
 mod prefetches;
 mod random_calls;
+mod read_only;
+mod replacements;
 mod results;
 mod rooms;
 mod schemas;

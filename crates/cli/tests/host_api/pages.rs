@@ -98,7 +98,7 @@ async fn vacuum_into_a_local_path_works_on_a_cold_database() {
     let gated = db.execute(move |tx| tx.execute("VACUUM INTO ?", [target.to_str()])).await;
     gated.unwrap().durable().await.unwrap().unwrap();
     assert!(crate::read_items(&rusqlite::Connection::open(&path).unwrap()).unwrap() == items);
-    assert_eq!(host.list().await.unwrap().len(), 1);
+    assert_eq!(host.list("").await.unwrap().len(), 1);
 }
 
 #[tokio::test(flavor = "multi_thread")]

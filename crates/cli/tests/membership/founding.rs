@@ -157,7 +157,7 @@ async fn a_second_creation_refuses_the_disks_and_hosts_of_the_first() {
     // This host has no id in its file, and keeps that of the first cluster.
     remove_cluster_id(&cluster);
     let old_host = cluster.connect_host_with(|c| c.open_timeout = Duration::from_secs(2)).await;
-    old_host.list().await.unwrap();
+    old_host.list("").await.unwrap();
     swap_directories(&mut cluster, "old", "new");
     run_founding_command(&mut cluster, "create").await;
     let mut room = create_room(&cluster, 5).await;
@@ -178,7 +178,7 @@ async fn a_second_creation_refuses_the_disks_and_hosts_of_the_first() {
     // Two old disks are no quorum of the new cluster, and do not replace the third member's logs.
     swap_directory(&mut cluster, 1, "new", "old");
     let new_host = cluster.connect_host_with(|c| c.open_timeout = Duration::from_secs(2)).await;
-    assert!(new_host.list().await.is_err());
+    assert!(new_host.list("").await.is_err());
     [0, 1].into_iter().for_each(|index| swap_directory(&mut cluster, index, "old", "new"));
     cluster.wait_until_ready().await.unwrap();
     cluster.verify_prefix("room", 10..=10).await;

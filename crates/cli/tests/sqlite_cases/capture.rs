@@ -233,7 +233,7 @@ async fn temporary_data_and_paths_stay_local() {
         copy.display()
     );
     room.database.execute(move |it| it.execute_batch(&sql)).durable().await.unwrap();
-    assert_eq!((room.database.committed(), host.list().await.unwrap().len()), (committed, 1));
+    assert_eq!((room.database.committed(), host.list("").await.unwrap().len()), (committed, 1));
     let copied = read_contents(&Connection::open(copy).unwrap()).unwrap();
     assert_eq!(copied, read_contents(&room.model).unwrap());
     room.assert_stored_contents(&cluster).await;

@@ -82,7 +82,7 @@ async fn truncated_or_zero_filled_file_is_refused_or_complete() {
             assert!(is_refused, "{length} of {padded_length} bytes: {result:?}");
         }
     }
-    assert_eq!(host.list().await.unwrap(), []);
+    assert_eq!(host.list("").await.unwrap(), []);
     fs::write(&path, [bytes, vec![0; 5000]].concat()).unwrap();
     host.import(&path, "preallocated").await.unwrap();
     assert_imported(&cluster, &host, "preallocated", &expected).await;

@@ -137,9 +137,10 @@ impl Writer {
         page_indexes: Vec<u32>,
         min_flushed: u64,
         priority: ReadPriority,
+        timeout: Option<Duration>,
     ) -> impl Future<Output = Result<Vec<FetchedPage>, Error>> {
         let (session, (responder, response)) = (self.guard.session, oneshot::channel());
-        let request = ReadRequest { page_indexes, min_flushed, priority };
+        let request = ReadRequest { page_indexes, min_flushed, priority, timeout };
         self.guard.flusher.submit(Command::Fetch { session, request, responder });
         self.receive_response(response)
     }

@@ -24,7 +24,9 @@ use rusqlite::ffi;
 pub use shared::*;
 pub use shared_file::SharedFile;
 
-pub use crate::files::{estimate_import_size, matches_import};
+pub use crate::files::{
+    ExportFile, PendingReplacement, import_verified_file, matches_import, open_verified_file,
+};
 pub use crate::lease::{Commit, Lease, LeaseRequest};
 pub use crate::queue_delay::{AdmissionTime, QueueDelay};
 use crate::{Database, Error, Room, StopReason, Transaction};
@@ -68,8 +70,14 @@ pub fn observe_slow_calls(host: &crate::Host, observer: SlowCallObserver) {
 /// As [`crate::Host::list`], for the shards that answer. It also returns the error of each other one.
 pub async fn list_available_databases(
     host: &crate::Host,
+    prefix: &str,
 ) -> Result<(Vec<crate::DatabaseInfo>, Vec<Error>), Error> {
-    host.inner.list_available().await
+    host.inner.list_available(prefix).await
+}
+
+/// Returns the bytes of files that imports have sent and exports have received so far.
+pub fn count_transferred_bytes(host: &crate::Host) -> u64 {
+    host.inner.count_transferred_bytes()
 }
 
 /// Returns the database of `room`. Dropping the result closes it for every handle.

@@ -5,6 +5,7 @@ mod file_lease;
 mod image_file;
 mod integrity;
 mod page_file;
+mod restore;
 mod source;
 mod target;
 
@@ -15,6 +16,7 @@ use pagegate_host::{DownloadTarget, Image, UploadMode};
 use pagegate_protocol::{DatabaseName, LogState};
 
 use self::page_file::PageFile;
+pub use self::restore::{ExportFile, PendingReplacement, import_verified_file, open_verified_file};
 use self::source::SourceFile;
 use crate::Error;
 
@@ -25,8 +27,8 @@ pub(crate) async fn import_database(
     host: &pagegate_host::Host,
     path: PathBuf,
     name: DatabaseName,
+    mode: UploadMode,
 ) -> Result<(), Error> {
-    let mode = UploadMode::Create;
     let directory = host.get_cache_directory().to_owned();
     host.import(name, mode, move || SourceFile::open(&path, &directory)).await
 }
@@ -88,13 +90,6 @@ impl DownloadTarget for Comparison {
         }
         Ok(true)
     }
-}
-
-/// Returns the bytes of the SQLite file at `path` and of its logs.
-pub fn estimate_import_size(path: &Path) -> u64 {
-    let get_length =
-        |suffix| append_suffix(path, suffix).metadata().map_or(0, |status| status.len());
-    RECOVERY_SUFFIXES.into_iter().chain([""]).map(get_length).sum()
 }
 
 /// The target does not change after the future has been dropped.

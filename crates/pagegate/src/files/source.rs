@@ -127,7 +127,11 @@ impl Image for SourceFile {
             read_wake_time(&connection)
         };
         self.access_file(|file| {
-            read_time(file).map_err(|error| Error::from_file_reason(&self.path, error))
+            match read_time(file) {
+                // An import has checked the structure, and a restore stores even a corrupt file.
+                Err(error) if is_corruption(&error) => Ok(None),
+                result => result.map_err(|error| Error::from_file_reason(&self.path, error)),
+            }
         })
     }
 }

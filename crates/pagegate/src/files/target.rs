@@ -91,6 +91,10 @@ impl TargetFile {
         Ok(Self { pages, replacement, path, permit })
     }
 
+    pub fn get_temporary_path(&self) -> &Path {
+        self.replacement.get_path()
+    }
+
     /// Replaces the target with the first `file_size` bytes.
     ///
     /// The stored change counter is constant. SQLite validates its cache by that field, so the file gets

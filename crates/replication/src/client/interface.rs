@@ -83,6 +83,8 @@ pub struct ReadRequest {
     /// The read waits until the commits up to this one are durable.
     pub min_flushed: u64,
     pub priority: ReadPriority,
+    /// Replaces `durability_timeout` for this read.
+    pub timeout: Option<Duration>,
 }
 
 /// What an open does to the database.
@@ -129,6 +131,14 @@ pub struct OpenRequest {
     /// Whether replicas without the database promise too. Otherwise an open or a delete can end with
     /// `NotFound` on two replies, although the third replica's promise has fenced a creator.
     pub is_unconditional: bool,
+}
+
+impl OpenRequest {
+    /// Returns a request without a scheduler epoch, a counter hint or local pages.
+    pub fn new(name: DatabaseName, mode: OpenMode) -> Self {
+        let (epoch, counter_hint, cached_head_hash, copy, is_unconditional) = Default::default();
+        Self { name, mode, epoch, counter_hint, cached_head_hash, copy, is_unconditional }
+    }
 }
 
 /// Why an open failed.

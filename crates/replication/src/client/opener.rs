@@ -5,8 +5,8 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use pagegate_protocol::{
-    Changes, FetchedPage, Generation, Incarnations, LogState, NodeId, Record, RecordKind, Request,
-    SessionId, StartFormat,
+    Changes, FetchedPage, Generation, Incarnations, LeaseMode, LogState, NodeId, Record,
+    RecordKind, Request, SessionId, StartFormat,
 };
 
 use super::open_read::OpenRead;
@@ -162,6 +162,11 @@ impl Opener {
             config_epoch: self.route.get_config_epoch(),
             generation: self.generation,
             only_if_exists: self.only_if_exists,
+            lease: match self.request.mode {
+                OpenMode::Replace => LeaseMode::Take,
+                OpenMode::Delete => LeaseMode::Ignore,
+                _ => LeaseMode::Wait,
+            },
         };
         // Once an avoidance has ended, any repeated promise completes the quorum with its node.
         let is_repeated = self.avoided.is_some_and(|(_, end)| now >= end);

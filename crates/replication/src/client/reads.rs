@@ -127,7 +127,8 @@ impl Reads {
         output: &mut impl ClientOutput,
     ) {
         let Some(read) = self.page_reads.get_mut(&id.token) else { return };
-        read.deadline.get_or_insert(now.saturating_add(options.durability_timeout));
+        let timeout = read.request.timeout.unwrap_or(options.durability_timeout);
+        read.deadline.get_or_insert(now.saturating_add(timeout));
         let nodes = route.get_nodes();
         let first = ((id.nonce >> 12).wrapping_add(id.token) % nodes.len() as u64) as usize;
         let slots = (first..first + nodes.len()).map(|slot| slot % nodes.len());

@@ -1,5 +1,7 @@
 //! One database on one replica: the rules for promises, appends and reads.
 
+pub(super) mod lease;
+
 use std::borrow::Cow;
 
 use bytes::Bytes;
@@ -42,6 +44,7 @@ pub(super) struct Database {
     /// The connection of the promised generation, for late acknowledgements and the fence notice.
     owner: Option<(ConnectionId, Generation)>,
     pub catch_up: Option<Box<CatchUp>>,
+    pub lease: Option<Box<lease::Lease>>,
     /// Whether a peer may not know the log's head or durable index yet.
     pub is_changed: bool,
 }
@@ -65,6 +68,7 @@ impl Database {
             dirty_since: None,
             owner: None,
             catch_up: None,
+            lease: None,
             is_changed: false,
         }
     }

@@ -4,11 +4,12 @@ use std::ops::Bound;
 use std::time::Duration;
 
 use pagegate_protocol::{
-    ChangeRequest, DatabaseId, Generation, Incarnations, ListPage, ListedDatabase,
+    ChangeRequest, DatabaseId, Generation, Incarnations, LeaseMode, ListPage, ListedDatabase,
     MAX_READ_PAGE_COUNT, NamespaceId, PageSelection, Position, Record, RecordKind, Reply, Request,
     Role, ShardId,
 };
 
+use super::database::lease::Lease;
 use super::database::{Database, Placement};
 use super::{ConnectionId, LogChange, ReadKind, ReadTask, Replica, ReplicaOutput};
 use crate::instrumentation::{Bug, count_branch, has_bug};
@@ -56,22 +57,23 @@ impl Replica {
                 self.read_changes(connection, database, (nonce, token), request, output),
             ),
             _ if is_stale => return,
-            Request::Prepare { database, generation, only_if_exists, .. } => {
-                let result = self.prepare(connection, database, generation, only_if_exists, output);
+            Request::Prepare { database, generation, only_if_exists, lease, .. } => {
+                let options = (only_if_exists, lease);
+                let result = self.prepare(connection, database, generation, options, now, output);
                 (generation.nonce, 0, result)
             }
             Request::Confirm { database, generation, token, .. } => (
                 generation.nonce,
                 token,
-                self.confirm(connection, database, generation, token, output),
+                self.confirm(connection, database, generation, token, now, output),
             ),
             Request::Query { database, token, .. } => {
                 (0, token, self.query(database, token).map(|r| output.send_reply(connection, &r)))
             }
-            Request::List { namespace, shard, token, page, .. } => (
+            Request::List { namespace, shard, token, page, prefix, .. } => (
                 0,
                 token,
-                self.list((namespace, shard), token, page)
+                self.list((namespace, shard), token, (page, &prefix))
                     .map(|r| output.send_reply(connection, &r)),
             ),
             Request::Pull { database, token, .. } => {
@@ -131,6 +133,7 @@ impl Replica {
             Request::InstallMap(_)
             | Request::UpdateMap(_)
             | Request::GetCredit { .. }
+            | Request::DecideTail { .. }
             | Request::Admin { .. }
             | Request::Controller { .. } => return,
         };
@@ -342,11 +345,19 @@ impl Replica {
         connection: ConnectionId,
         id: DatabaseId,
         generation: Generation,
-        only_if_exists: bool,
+        (only_if_exists, lease): (bool, LeaseMode),
+        now: Duration,
         output: &mut impl ReplicaOutput,
     ) -> Result<(), Refusal> {
         let (incarnations, database) = self.require_vote(id)?;
         let state = Box::new(database.map(|known| known.log.compute_state()).unwrap_or_default());
+        if let Some(Database { lease: Some(held), log, .. }) = database
+            && lease == LeaseMode::Wait
+            && held.delays_open(generation, (&state, log.get_promised()), now)
+        {
+            count_branch("replica: open delayed by a lease");
+            return Err("the database is being replaced".into());
+        }
         // A delete on two replicas is final only if neither has promised a later generation, which
         // may have adopted the log before the delete. Otherwise the opener must make it durable.
         let is_contested = state.head.position.index > 0
@@ -360,6 +371,7 @@ impl Replica {
                 return Ok(());
             }
             database.promise(generation, output);
+            database.lease = (lease == LeaseMode::Take).then(|| Lease::new(generation, now).into());
         }
         let loss_marker = self.shards[&self.map.get_shard(id)].record.config.history.number;
         let reply = Reply::Promise {
@@ -375,17 +387,22 @@ impl Replica {
     }
 
     fn confirm(
-        &self,
+        &mut self,
         connection: ConnectionId,
         id: DatabaseId,
         generation: Generation,
         token: u64,
+        now: Duration,
         output: &mut impl ReplicaOutput,
     ) -> Result<(), Refusal> {
         let (incarnations, database) = self.require_vote(id)?;
         if database.is_none_or(|database| database.check_fence(connection, generation, output)) {
             let reply = Reply::Confirmed { nonce: generation.nonce, token, incarnations };
             output.send_reply(connection, &reply);
+        }
+        if database.is_some_and(|database| database.lease.is_some()) {
+            let lease = &mut Self::get_or_insert(&mut self.databases, id).lease;
+            lease.iter_mut().for_each(|lease| lease.renew(generation, now));
         }
         Ok(())
     }
@@ -451,7 +468,7 @@ impl Replica {
         &self,
         (namespace, shard): (NamespaceId, ShardId),
         token: u64,
-        page: ListPage,
+        (page, prefix): (ListPage, &str),
     ) -> Result<Reply, Refusal> {
         let incarnations = self.require_shard_vote(shard)?;
         let mut databases = Vec::new();
@@ -471,12 +488,8 @@ impl Replica {
             }
             let state = database.log.compute_state();
             let (head, exists, file_size) = (state.head, state.exists, state.file_size);
-            databases.extend(state.name.map(|name| ListedDatabase {
-                name,
-                head,
-                exists,
-                file_size,
-            }));
+            let name = state.name.filter(|name| name.as_str().starts_with(prefix));
+            databases.extend(name.map(|name| ListedDatabase { name, head, exists, file_size }));
         }
         let next = remaining.next().and(last_id);
         Ok(Reply::Listing { token, databases, next, incarnations })

@@ -264,7 +264,7 @@ impl Simulation {
         session.reads.insert(token, (page_indexes.clone(), min_flushed.max(session.flushed)));
         self.update_client(host, |client, now, out| {
             let priority = [ReadPriority::Miss, ReadPriority::Prefetch][token as usize % 2];
-            let request = ReadRequest { page_indexes, min_flushed, priority };
+            let request = ReadRequest { page_indexes, min_flushed, priority, timeout: None };
             client.fetch_pages(id, token, request, now, out);
         });
     }

@@ -21,6 +21,7 @@ mod peers;
 mod read_pauses;
 mod replies;
 mod requests;
+mod tail_decisions;
 mod threads;
 mod transfers;
 mod usage;
@@ -71,6 +72,8 @@ struct Server {
     read_pauses: read_pauses::ReadPauses,
     jobs: JobQueues,
     transfers: transfers::Transfers,
+    /// The databases of the readers' `DecideTail` requests.
+    undecided_logs: mpsc::Sender<pagegate_protocol::DatabaseId>,
     replies: replies::ReplyQueues,
     clients: access::ConnectedClients,
     peers: RwLock<HashMap<NodeId, Link>>,
@@ -223,6 +226,7 @@ pub(crate) async fn run_server(
     tracing::info!(node = %config.id, address = config.listen, "recovered and listening");
 
     let (fatal_errors, mut fatal_error_receiver) = mpsc::unbounded_channel();
+    let (undecided_logs, decision_requests) = mpsc::channel(tail_decisions::MAX_DECISION_COUNT);
     let connection_limit = connections::compute_connection_limit()?;
     let commit_threads =
         Arc::new(CommitThreads::spawn(connection_limit).map_err(NodeError::Threads)?);
@@ -236,6 +240,7 @@ pub(crate) async fn run_server(
         read_pauses: Default::default(),
         jobs: JobQueues::new(),
         transfers: transfers::Transfers::new(options.repair_bytes_per_s),
+        undecided_logs,
         replies: Default::default(),
         peers: RwLock::default(),
         peer_batch_length: (config.shard_count / PEER_BATCH_DIVISOR).max(1) as usize,
@@ -263,6 +268,11 @@ pub(crate) async fn run_server(
     let threads = threads::spawn_threads(&server, commit_loop, options.get_held_disk_bytes());
     let mut tasks = JoinSet::new();
     tasks.spawn(peers::maintain_peer_links(server.clone(), config.id, connector.clone()));
+    tasks.spawn(tail_decisions::run_decisions(
+        server.clone(),
+        connector.clone(),
+        decision_requests,
+    ));
     tasks.spawn(connections::accept_connections(
         server.clone(),
         listener,

@@ -88,6 +88,9 @@ pub(super) async fn read_requests(
                             tracing::warn!(%credential, "a connection was closed: {denial}");
                             return Err(io::ErrorKind::PermissionDenied.into());
                         }
+                        (Request::DecideTail { database }, _) => {
+                            let _ = server.undecided_logs.try_send(database);
+                        }
                         (Request::Controller { token, payload }, _) => {
                             let payload =
                                 server.handle_controller_request(role, &payload).await.into();

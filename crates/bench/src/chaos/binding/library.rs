@@ -108,9 +108,9 @@ impl Library {
                 let status = host.get_database_status(&name).await?;
                 Reply::Status { generation: status.generation, sequence: status.commit_sequence }
             }
-            Command::List => {
-                Reply::Names(host.list().await?.iter().map(|it| it.name.as_str().into()).collect())
-            }
+            Command::List => Reply::Names(
+                host.list("").await?.iter().map(|it| it.name.as_str().into()).collect(),
+            ),
             Command::Export { name, path } => {
                 host.export(&name, path).await.map(|()| Reply::Done)?
             }

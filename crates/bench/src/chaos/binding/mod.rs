@@ -16,6 +16,8 @@ use super::script::{Script, ScriptResult};
 use driver::Driver;
 use library::Library;
 
+pub(super) const LIBRARY_NAME: &str = "rust";
+
 /// `handle` identifies an open database. The commands of one handle are sequential.
 #[derive(Serialize)]
 #[serde(tag = "operation", rename_all = "snake_case")]
@@ -185,7 +187,7 @@ impl Binding {
 
     pub fn get_name(&self) -> &str {
         match self {
-            Self::Library(_) => "rust",
+            Self::Library(_) => LIBRARY_NAME,
             Self::Driver(driver) => &driver.greeting.name,
         }
     }

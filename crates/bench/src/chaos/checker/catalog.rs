@@ -1,15 +1,17 @@
 //! The promises of the calls that return no generation: export, list, status, prefetch, delete
 //! and import.
 
-use super::database::DatabaseHistory;
+use super::database::{DatabaseHistory, Deletion};
 use super::{Promise, Report};
-use crate::chaos::contents::{EMPTY_STATE, WriteId};
+use crate::chaos::contents::WriteId;
 use crate::chaos::history::{Call, Failure, Request, Response};
 
 pub(super) fn check_catalog(database: &DatabaseHistory<'_>, report: &mut Report) {
     for call in &database.host_calls {
         match call.request {
             Request::Import(write) => check_import(database, call, write.id, report),
+            Request::CreatePoint | Request::ReadPoint { .. } | Request::Restore { .. } => continue,
+            Request::ReadCopy { previous } => check_copy(database, call, previous, report),
             _ => check_freshness(database, call, report),
         }
         if let Some(Response::Exported(snapshot)) = call.get_response() {
@@ -20,25 +22,65 @@ pub(super) fn check_catalog(database: &DatabaseHistory<'_>, report: &mut Report)
         let Some(bound) = deletion.upper_bound else { continue };
         let last = database.iter_observed_sessions().find(|session| session.generation >= bound);
         if let (Some(last), Some(Response::Done)) = (last, deletion.call.get_response()) {
+            // A concurrent or later one may have replaced its state before any open.
+            let may_prevail =
+                |other: &&Deletion<'_>| !other.call.has_returned_before(deletion.call);
             let holds = database.iter_observed_sessions().any(|session| {
                 deletion.may_precede(session.generation)
                     && session.generation <= last.generation
-                    && session.initial_state == Some(EMPTY_STATE)
+                    && database.deletions.iter().filter(may_prevail).any(|other| {
+                        other.may_precede(session.generation)
+                            && session.initial_state == Some(other.state)
+                    })
             });
-            let context = format_args!("no generation up to {} was empty", last.open.location);
-            report.check_call(Promise::Delete, holds, deletion.call, context);
+            let (location, state) = (&last.open.location, deletion.state);
+            let context = format_args!("no generation up to {location} began at state {state}");
+            let is_delete = deletion.call.request == Request::Delete;
+            report.check_call(
+                if is_delete { Promise::Delete } else { Promise::Restore },
+                holds,
+                deletion.call,
+                context,
+            );
         }
     }
 }
 
+fn check_copy(database: &DatabaseHistory<'_>, call: &Call, previous: WriteId, report: &mut Report) {
+    let holds = match call.get_response() {
+        Some(Response::Exported(snapshot)) => {
+            database.states.includes_write(snapshot.state, previous)
+        }
+        Some(Response::Failed(Failure::Replaced)) => {
+            database.deletions.iter().any(|deletion| !call.has_returned_before(deletion.call))
+        }
+        _ => return,
+    };
+    report.check_call(Promise::MonotonicCopy, holds, call, format_args!("after state {previous}"));
+}
+
+fn check_freshness(database: &DatabaseHistory<'_>, call: &Call, report: &mut Report) {
+    let Some((holds, context)) = judge_freshness(database, call) else { return };
+    let promise = match call.request {
+        Request::Export => Promise::FreshExport,
+        Request::OpenReadOnly => Promise::FreshCopy,
+        _ => Promise::FreshCatalog,
+    };
+    report.check_call(promise, holds, call, format_args!("{context}"));
+}
+
 /// Compares `call` with the latest generation that opened before it, and with what that generation
 /// had reported as durable by then. The checks of recovery extend this to the earlier ones.
-fn check_freshness(database: &DatabaseHistory<'_>, call: &Call, report: &mut Report) {
+/// Returns whether the call is fresh and why, unless the history cannot tell.
+pub(super) fn judge_freshness(
+    database: &DatabaseHistory<'_>,
+    call: &Call,
+) -> Option<(bool, String)> {
     let earlier =
         || database.sessions.iter().filter(|session| session.open.has_returned_before(call));
-    let Some(latest) = earlier().next_back() else { return };
+    let latest = earlier().next_back()?;
     if database.may_be_deleted(latest.generation, call) {
-        return;
+        return None;
     }
     let observed = earlier().rfind(|session| session.initial_state.is_some());
     let durable =
@@ -55,12 +97,9 @@ fn check_freshness(database: &DatabaseHistory<'_>, call: &Call, report: &mut Rep
                 && durable.is_none_or(|point| *sequence >= point.sequence)
         }
         Some(Response::Done) if call.request == Request::List => true,
-        _ => return,
+        _ => return None,
     };
-    let promise =
-        if call.request == Request::Export { Promise::FreshExport } else { Promise::FreshCatalog };
-    let context = format_args!("{} opened it before; durable: {durable:?}", latest.open.location);
-    report.check_call(promise, holds, call, context);
+    Some((holds, format!("{} opened it before; durable: {durable:?}", latest.open.location)))
 }
 
 /// Compares the exported `state` with the generation after the one that wrote it.
@@ -74,10 +113,13 @@ fn check_export_durability(
     let writer = sessions.find(|session| session.writes.iter().any(|write| write.id == state));
     let Some((writer, next)) = writer.zip(sessions.next()) else { return };
     let recovered = next.durable_points[0].state;
-    let may_be_deleted = database.deletions.iter().any(|deletion| {
-        deletion.may_follow(writer.generation) && deletion.may_precede(next.generation)
+    // A restore can also bring back a state that its own generation has lost.
+    let is_excused = database.deletions.iter().any(|deletion| {
+        let may_intervene =
+            deletion.may_follow(writer.generation) && deletion.may_precede(next.generation);
+        deletion.state == recovered && may_intervene || deletion.state == state
     });
-    if recovered != EMPTY_STATE || !may_be_deleted {
+    if !is_excused {
         let holds = database.states.includes_write(recovered, state);
         let context = format_args!("{} recovered {recovered}", next.open.location);
         report.check_call(Promise::DurableExport, holds, export, context);

@@ -7,12 +7,15 @@ use super::burst::{Burst, infer_refused_writes};
 use super::session::Session;
 use super::states::StateTree;
 use super::{Promise, Report};
-use crate::chaos::contents::{EMPTY_STATE, Write};
+use crate::chaos::contents::{EMPTY_STATE, Write, WriteId};
 use crate::chaos::history::{Call, Failure, Generation, Request};
 
-/// A delete that may have taken effect. It reports no generation, so the opens around it bound one.
+/// A delete or a restore that may have taken effect. It reports no generation, so the opens around it
+/// bound one.
 pub(super) struct Deletion<'a> {
     pub call: &'a Call,
+    /// The state that it leaves.
+    pub state: WriteId,
     /// The highest generation that opened before the call.
     pub lower_bound: Option<Generation>,
     /// The lowest generation that opened after the call had returned.
@@ -42,14 +45,18 @@ impl<'a> DatabaseHistory<'a> {
     pub fn new(mut sessions: Vec<Session<'a>>, host_calls: Vec<&'a Call>) -> Self {
         sessions.sort_by_key(|session| session.generation);
         remove_refused_writes(&mut sessions, &host_calls);
-        let deletes = host_calls.iter().filter(|call| {
-            call.request == Request::Delete && call.get_failure() != Some(&Failure::NotFound)
+        let deletes = host_calls.iter().filter_map(|call| match call.request {
+            Request::Delete if call.get_failure() != Some(&Failure::NotFound) => {
+                Some((call, EMPTY_STATE))
+            }
+            Request::Restore { state } => Some((call, state)),
+            _ => None,
         });
-        let deletions = deletes.map(|call| {
+        let deletions = deletes.map(|(call, state)| {
             let earlier = sessions.iter().rfind(|session| session.open.has_returned_before(call));
             let later = sessions.iter().find(|session| call.has_returned_before(session.open));
             let [lower_bound, upper_bound] = [earlier, later].map(|found| Some(found?.generation));
-            Deletion { call, lower_bound, upper_bound }
+            Deletion { call, state, lower_bound, upper_bound }
         });
         let deletions = deletions.collect();
         let commits = sessions.iter().flat_map(|session| {

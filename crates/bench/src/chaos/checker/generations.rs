@@ -31,9 +31,14 @@ fn check_recovery(database: &DatabaseHistory<'_>, report: &mut Report) {
     for [previous, next] in sessions.array_windows() {
         let (recovered, durable) = (next.durable_points[0], previous.durable_points.last());
         let durable = durable.expect("an observed session has its initial state");
-        if recovered.state == EMPTY_STATE && durable.state != EMPTY_STATE {
+        // A restore is a commit, so it changes the sequence even of an equal state.
+        let is_continued = previous.has_prefix(recovered)
+            && database.states.includes_write(recovered.state, durable.state);
+        if !is_continued {
             let position = deletions.iter().position(|deletion| {
-                deletion.may_follow(previous.generation) && deletion.may_precede(next.generation)
+                deletion.state == recovered.state
+                    && deletion.may_follow(previous.generation)
+                    && deletion.may_precede(next.generation)
             });
             if let Some(position) = position {
                 deletions.remove(position);
@@ -93,10 +98,10 @@ fn check_stale_epochs(database: &DatabaseHistory<'_>, report: &mut Report) {
     }
 }
 
-/// Returns whether `call` is an open or a delete that may have used a generation above
+/// Returns whether `call` is an open, a delete or a restore that may have used a generation above
 /// `generation` without reporting it.
 fn may_have_unknown_generation(call: &Call, generation: Generation) -> bool {
-    matches!(call.request, Request::Open { .. } | Request::Delete)
+    matches!(call.request, Request::Open { .. } | Request::Delete | Request::Restore { .. })
         && !matches!(call.get_response(), Some(Response::Opened { .. }))
         && get_requested_epoch(call).is_none_or(|epoch| epoch >= generation.0)
 }

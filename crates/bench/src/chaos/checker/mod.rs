@@ -9,6 +9,7 @@ mod burst;
 mod catalog;
 mod database;
 mod generations;
+mod points;
 mod report;
 mod session;
 mod states;
@@ -53,12 +54,14 @@ pub fn check_history(processes: &[Process]) -> Report {
             }
         }
     }
-    for (sessions, host_calls) in databases.into_values() {
-        let database = DatabaseHistory::new(sessions, host_calls);
+    let build = |(name, (sessions, host_calls))| (name, DatabaseHistory::new(sessions, host_calls));
+    let databases: BTreeMap<_, _> = databases.into_iter().map(build).collect();
+    for database in databases.values() {
         database.check_contents(&mut report);
-        generations::check_generations(&database, &mut report);
-        catalog::check_catalog(&database, &mut report);
+        generations::check_generations(database, &mut report);
+        catalog::check_catalog(database, &mut report);
     }
+    processes.iter().for_each(|process| points::check_points(process, &databases, &mut report));
     report
 }
 

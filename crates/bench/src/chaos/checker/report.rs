@@ -10,19 +10,25 @@ use crate::chaos::history::{Call, Process};
 const MAX_EXAMPLE_COUNT: usize = 3;
 
 macro_rules! define_promises {
-    ($($name:ident: $description:literal,)*) => {
+    (hosts { $($name:ident: $description:literal,)* }
+     operator { $($operator_name:ident: $operator_description:literal,)* }) => {
         /// A promise that a client can observe.
         #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
         pub enum Promise {
             $(#[doc = $description] $name,)*
+            $(#[doc = $operator_description] $operator_name,)*
         }
 
         impl Promise {
+            /// The promises that the hosts' calls exercise.
             pub const ALL: &[Self] = &[$(Self::$name,)*];
+            /// Those that need the operator of a local run.
+            pub const OF_OPERATOR: &[Self] = &[$(Self::$operator_name,)*];
 
             fn get_description(self) -> &'static str {
                 match self {
                     $(Self::$name => $description,)*
+                    $(Self::$operator_name => $operator_description,)*
                 }
             }
         }
@@ -30,39 +36,49 @@ macro_rules! define_promises {
 }
 
 define_promises! {
-    Durability: "The next generation has every commit of a resolved ticket, barrier or close",
-    CommitPrefix: "The next generation starts at a prefix of the previous one's commits",
-    ExactContents: "Reads and exports equal a replay of that prefix, row for row",
-    PrefetchedContents: "So do the reads of a generation that opened with prefetched pages",
-    ReadOwnWrites: "A transaction sees its generation's latest commit",
-    TicketSequence: "A ticket covers exactly the commits so far, for a read too",
-    TicketOrder: "No ticket resolves after an earlier one of its generation failed",
-    PermanentStop: "Every call after a stop fails",
-    WaitersAnswered: "Every call and ticket gets an explicit result",
-    SingleWriter: "A write that starts after a later generation opened never resolves",
-    GenerationOrder: "Generations are unique, increase, and have the requested epoch",
-    StaleEpoch: "An open fails as stale if and only if a higher epoch preceded it",
-    JustifiedFence: "Only a later open or a delete fences a generation",
-    ConfirmOwnership: "confirm_ownership fails once a later generation has opened",
-    SurvivedOutcome: "get_outcome reports a recovered commit as survived",
-    LostOutcome: "get_outcome reports any other commit as lost",
-    RefusalLeavesNoTrace: "A refused or failed write is never visible",
-    RollbackLeavesNoTrace: "A rolled-back write is never visible",
-    ReportedViolation: "A write that violates a constraint is never reported as committed",
-    NotAppliedOutcome: "get_outcome reports a rolled-back call as lost",
-    QueueOrder: "Queued calls become durable in order, and the database's ticket covers them all",
-    RequiredCall: "The failure of a required call stops the generation before the next call",
-    SingleRun: "A body runs at most once",
-    ConnectionSetting: "A call that changes a setting fails, and no other call sees that setting",
-    BoundedBacklog: "The backlog stays within host_backlog_mib",
-    LargeTransaction: "A transaction above database_backlog_mib is admitted if it fits the host",
-    FreshExport: "An export has every commit that was durable before it",
-    DurableExport: "The next generation has every commit that an export showed",
-    FreshCatalog: "Open, list and status reflect every earlier create and durable commit",
-    Delete: "After a delete, the next generation starts empty",
-    AtomicImport: "An import is complete or absent, and present once it or an export has succeeded",
-    ExpectedErrors: "No fault causes an SQL error, a contradiction or an internal error",
-    Progress: "After the faults, every host and every database commits again",
+    hosts {
+        Durability: "The next generation has every commit of a resolved ticket, barrier or close",
+        CommitPrefix: "The next generation starts at a prefix of the previous one's commits",
+        ExactContents: "Reads and exports equal a replay of that prefix, row for row",
+        PrefetchedContents: "So do the reads of a generation that opened with prefetched pages",
+        ReadOwnWrites: "A transaction sees its generation's latest commit",
+        TicketSequence: "A ticket covers exactly the commits so far, for a read too",
+        TicketOrder: "No ticket resolves after an earlier one of its generation failed",
+        PermanentStop: "Every call after a stop fails",
+        WaitersAnswered: "Every call and ticket gets an explicit result",
+        SingleWriter: "A write that starts after a later generation opened never resolves",
+        GenerationOrder: "Generations are unique, increase, and have the requested epoch",
+        StaleEpoch: "An open fails as stale if and only if a higher epoch preceded it",
+        JustifiedFence: "Only a later open, a delete or a restore fences a generation",
+        ConfirmOwnership: "confirm_ownership fails once a later generation has opened",
+        SurvivedOutcome: "get_outcome reports a recovered commit as survived",
+        LostOutcome: "get_outcome reports any other commit as lost",
+        RefusalLeavesNoTrace: "A refused or failed write is never visible",
+        RollbackLeavesNoTrace: "A rolled-back write is never visible",
+        ReportedViolation: "A write that violates a constraint is never reported as committed",
+        NotAppliedOutcome: "get_outcome reports a rolled-back call as lost",
+        QueueOrder: "Queued calls become durable in order, and the database's ticket covers them all",
+        RequiredCall: "The failure of a required call stops the generation before the next call",
+        SingleRun: "A body runs at most once",
+        ConnectionSetting: "A call that changes a setting fails, and no other call sees that setting",
+        BoundedBacklog: "The backlog stays within host_backlog_mib",
+        LargeTransaction: "A transaction above database_backlog_mib is admitted if it fits the host",
+        FreshExport: "An export has every commit that was durable before it",
+        DurableExport: "The next generation has every commit that an export showed",
+        FreshCatalog: "Open, list and status reflect every earlier create and durable commit",
+        Delete: "After a delete, the next generation starts empty",
+        AtomicImport: "An import is complete or absent, and present once it or an export has succeeded",
+        ExpectedErrors: "No fault causes an SQL error, a contradiction or an internal error",
+        Progress: "After the faults, every host and every database commits again",
+    }
+    operator {
+        FreshCopy: "A read-only open has every commit that was durable before it",
+        MonotonicCopy: "It loses no commit, and stops only at a delete or a restore",
+        FreshPoint: "A point has every commit that was durable before it was requested",
+        ConsistentPoint: "It has the tickets up to one instant, and no later commit, of all databases",
+        Restore: "After a restore, the next generation starts at the point's state",
+        UndoPoint: "The undo point has every durable commit of the owner that the restore fenced",
+    }
 }
 
 /// Every binding must exercise these promises. The others need a case in any one.
@@ -145,7 +161,13 @@ impl Report {
     }
 
     pub fn list_violated(&self) -> Vec<Promise> {
-        Promise::ALL.iter().copied().filter(|promise| self.count_violations(*promise) > 0).collect()
+        let promises = Promise::ALL.iter().chain(Promise::OF_OPERATOR).copied();
+        promises.filter(|promise| self.count_violations(*promise) > 0).collect()
+    }
+
+    pub fn list_unexercised_by_operator(&self) -> Vec<Promise> {
+        let promises = Promise::OF_OPERATOR.iter().copied();
+        promises.filter(|promise| self.iter_tallies(*promise).next().is_none()).collect()
     }
 
     pub fn list_unexercised(&self) -> Vec<Promise> {
@@ -166,7 +188,7 @@ impl fmt::Display for Report {
             write!(formatter, "{:>10}", column.resolved_ticket_count)?;
         }
         writeln!(formatter, "{:13}(resolved tickets)", "")?;
-        for &promise in Promise::ALL {
+        for &promise in Promise::ALL.iter().chain(Promise::OF_OPERATOR) {
             for column in self.0.values() {
                 let case_count = column.tallies.get(&promise).map_or(0, |tally| tally.case_count);
                 write!(formatter, "{case_count:>10}")?;

@@ -6,12 +6,13 @@ use std::io::{BufRead, ErrorKind};
 use std::ops::ControlFlow;
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
-use pagegate::binding::{CallMode, Lease, request_lease};
+use pagegate::binding::Lease;
 use pagegate::{Database, Ticket};
 use tokio::runtime::Handle;
 
 use super::printer::{Output, OutputSender};
 use super::rows::{execute_sql, is_in_write_transaction};
+use super::session::Session;
 use super::splitter::{Splitter, Statement};
 use crate::commands::output::format_error;
 
@@ -21,24 +22,24 @@ const SCHEMA_QUERY: &[u8] =
     b"SELECT sql || ';' FROM sqlite_schema WHERE sql NOT NULL ORDER BY rowid";
 
 pub struct Executor {
-    database: Database,
+    session: Session,
     output: OutputSender,
     /// An interactive shell prints prompts, and continues after an SQL error.
     is_interactive: bool,
     /// Held while a transaction is open.
     lease: Option<Lease>,
     /// Covers every call that has ended. A new ticket of the database would wait for `lease`.
-    ticket: Ticket,
+    ticket: Option<Ticket>,
     is_in_write_transaction: bool,
     /// The rows read in the open write transaction. No ticket covers them until it ends.
     held_rows: Vec<u8>,
 }
 
 impl Executor {
-    pub fn new(database: Database, output: OutputSender, is_interactive: bool) -> Self {
-        let (ticket, held_rows) = (database.ticket(), Vec::new());
+    pub fn new(session: Session, output: OutputSender, is_interactive: bool) -> Self {
+        let (ticket, held_rows) = (session.get_database().map(Database::ticket), Vec::new());
         Self {
-            database,
+            session,
             output,
             is_interactive,
             lease: None,
@@ -49,9 +50,9 @@ impl Executor {
     }
 
     /// Closes the output queue, and rolls back an open transaction.
-    pub fn into_database(mut self) -> Database {
+    pub fn into_database(mut self) -> Option<Database> {
         self.lease = None;
-        self.database
+        self.session.into_database()
     }
 
     /// Executes each statement of `input` as soon as it is complete.
@@ -111,7 +112,10 @@ impl Executor {
     }
 
     fn run_sql(&mut self, sql: &[u8]) -> Result<()> {
-        let mut lease = self.lease.take().map_or_else(|| self.begin_call(), Ok)?;
+        let mut lease = self
+            .lease
+            .take()
+            .map_or_else(|| Handle::current().block_on(self.session.begin_call(sql)), Ok)?;
         let (held_length, was_writing) = (self.held_rows.len(), self.is_in_write_transaction);
         let mut result = lease.run(|transaction| {
             let result = execute_sql(transaction, sql, &mut self.held_rows);
@@ -141,16 +145,9 @@ impl Executor {
         result
     }
 
-    fn begin_call(&self) -> Result<Lease> {
-        let mut lease = Handle::current().block_on(request_lease(&self.database))?;
-        lease.start_session();
-        lease.begin(CallMode::Autocommit)?;
-        Ok(lease)
-    }
-
     fn commit_call(&mut self, lease: Lease) -> Result<pagegate::rusqlite::Result<()>> {
         let commit = Handle::current().block_on(lease.commit());
-        self.ticket = self.database.ticket();
+        self.ticket = self.session.get_database().map(Database::ticket);
         // The output queue gates the rows, and the shell awaits a ticket before it prints an error.
         Ok(commit?.into_value_without_durability())
     }

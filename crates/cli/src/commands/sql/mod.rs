@@ -7,41 +7,53 @@ mod executor;
 mod printer;
 mod rows;
 mod series;
+mod session;
 mod splitter;
 
 use std::io::{self, IsTerminal};
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
-use anyhow::{Context, Result};
-use pagegate::{ConnectionSetup, Host, OpenOptions};
+use anyhow::Result;
+use pagegate::Host;
 use pagegate_protocol::DatabaseName;
+use tempfile::TempDir;
+use tokio::sync::mpsc;
 
 use self::executor::Executor;
+use self::session::Session;
 use super::load_host_config;
 
-pub async fn run_shell(config_path: &Path, name: &DatabaseName, create: bool) -> Result<()> {
+/// What the shell runs on.
+pub enum Source {
+    Existing,
+    ExistingOrCreate,
+    /// A file from the archive, and the directory that is removed once it has been read.
+    File(PathBuf, TempDir),
+}
+
+pub async fn run_shell(config_path: &Path, name: &DatabaseName, source: Source) -> Result<()> {
     let host = Host::connect(load_host_config(config_path)?).await?;
-    let name = name.as_str();
-    // These are the default and the table-valued function of the `sqlite3` shell.
-    let setup = ConnectionSetup::new(|connection| {
-        connection.pragma_update(None, "foreign_keys", false)?;
-        series::load_module(connection)
-    });
-    let options = OpenOptions { create, epoch: None }.connection_setup(&setup);
-    let database = host.open_with(name, options).await;
-    let database = database.with_context(|| format!("cannot open {name:?}"))?;
-    let stopped = database.stopped();
+    let (stop_sender, mut stops) = mpsc::unbounded_channel();
+    let mut session = Session::new(host, name.clone(), stop_sender.clone());
+    match source {
+        Source::Existing => session.check_existence().await?,
+        Source::ExistingOrCreate => session.take_ownership(true).await?,
+        Source::File(path, _directory) => session.open_file(path).await?,
+    }
     let (sender, receiver) = printer::create_output_queue();
-    let mut executor = Executor::new(database, sender, io::stdin().is_terminal());
+    let mut executor = Executor::new(session, sender, io::stdin().is_terminal());
     let execution = tokio::task::spawn_blocking(move || {
         let result = executor.run_input(io::stdin().lock());
         (executor.into_database(), result)
     });
-    receiver.print_output(async { pagegate::Error::Stopped(stopped.await) }).await?;
+    let stopped = async { stops.recv().await.expect("stop_sender is still held").into() };
+    receiver.print_output(stopped).await?;
     let (database, result) = execution.await?;
-    // The statements before an error stay committed, and the error itself may reveal their data.
-    database.ticket().await?;
-    // Everything is durable, so a takeover during the close is not a failure.
-    let _ = database.close().await;
+    if let Some(database) = database {
+        // The statements before an error stay committed, and the error itself may reveal their data.
+        database.ticket().await?;
+        // Everything is durable, so a failure of the close loses nothing.
+        let _ = database.close().await;
+    }
     result
 }

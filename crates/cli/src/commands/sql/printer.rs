@@ -22,7 +22,7 @@ pub enum Output {
 }
 
 struct QueuedOutput {
-    ticket: Ticket,
+    ticket: Option<Ticket>,
     output: Output,
     _permit: OwnedSemaphorePermit,
 }
@@ -43,7 +43,7 @@ pub fn create_output_queue() -> (OutputSender, OutputReceiver) {
 
 impl OutputSender {
     /// Queues `output` until `ticket` resolves. Blocks the thread while the queue is full.
-    pub fn send(&self, ticket: Ticket, output: Output) -> Result<()> {
+    pub fn send(&self, ticket: Option<Ticket>, output: Output) -> Result<()> {
         let length = match &output {
             Output::Rows(bytes) => bytes.capacity(),
             Output::Diagnostic(text) => text.capacity(),
@@ -76,7 +76,7 @@ impl OutputReceiver {
                 }
             };
             let Some(QueuedOutput { ticket, output, _permit }) = queued else { return Ok(()) };
-            if !ticket.is_durable() {
+            if let Some(ticket) = ticket.filter(|ticket| !ticket.is_durable()) {
                 writer.flush().context(WRITE_ERROR)?;
                 ticket.await?;
             }

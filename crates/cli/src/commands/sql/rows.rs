@@ -82,3 +82,21 @@ pub fn is_in_write_transaction(transaction: &Transaction<'_>) -> bool {
     let state = unsafe { ffi::sqlite3_txn_state(get_raw_handle(transaction), std::ptr::null()) };
     state == ffi::SQLITE_TXN_WRITE
 }
+
+/// Returns whether the statement `sql` would write to the main database, judged by its program. One
+/// that does not compile writes nothing.
+pub fn writes_main_database(transaction: &Transaction<'_>, sql: &[u8]) -> bool {
+    let mut program = Vec::new();
+    drop(execute_sql(transaction, &[b"EXPLAIN ", sql].concat(), &mut program));
+    // `PRAGMA optimize` runs ANALYZE as a nested statement.
+    let is_pragma = sql.get(..6).is_some_and(|keyword| keyword.eq_ignore_ascii_case(b"PRAGMA"));
+    program.split(|byte| *byte == b'\n').any(|line| {
+        // The columns are the address, the opcode and its operands. Schema 0 is the main database.
+        match line.splitn(5, |byte| *byte == b'|').collect::<Vec<_>>()[..] {
+            [_, b"Transaction", b"0", write_flag, _] => write_flag != b"0",
+            [_, b"Vacuum", b"0", target_register, _] => target_register == b"0",
+            [_, b"SqlExec", ..] => is_pragma,
+            _ => false,
+        }
+    })
+}

@@ -4,8 +4,8 @@ use std::time::Duration;
 
 use arbitrary::{Result, Unstructured};
 use pagegate_protocol::{
-    DatabaseName, Generation, Head, ListPage, MAX_FILE_SIZE, PAGE_SIZE, PageSelection, Position,
-    PullRequest, Record, RecordKind, Request, ShardId, patch,
+    DatabaseName, Generation, Head, LeaseMode, ListPage, MAX_FILE_SIZE, PAGE_SIZE, PageSelection,
+    Position, PullRequest, Record, RecordKind, Request, ShardId, patch,
 };
 
 use super::cluster::{Cluster, build_append, build_read};
@@ -105,6 +105,7 @@ fn generate_request(
             config_epoch,
             generation,
             only_if_exists: input.arbitrary()?,
+            lease: *input.choose(&[LeaseMode::Wait, LeaseMode::Take, LeaseMode::Ignore])?,
         },
         1 => Request::Sync {
             database,
@@ -114,6 +115,7 @@ fn generate_request(
             durable_index,
         },
         2 => Request::List {
+            prefix: String::new(),
             namespace: Default::default(),
             shard: ShardId(durable_index as u32),
             config_epoch,

@@ -1,0 +1,196 @@
+//! `cluster recover`: fills an empty cluster with one point of another cluster's archive.
+//!
+//! The cluster's map names that point until every database is stored, and the nodes refuse hosts
+//! meanwhile. Each import is atomic, so a repeated run only skips the databases that exist.
+
+use std::collections::BTreeMap;
+use std::path::Path;
+use std::time::Duration;
+
+use anyhow::{Context, Result, bail, ensure};
+use futures_util::{StreamExt, TryStreamExt, stream};
+use pagegate::binding::import_verified_file;
+use pagegate::{Error, Host};
+use pagegate_archive::{Archive, ArchiveUrl, ArchivedDatabase, Point, PointSelector, Requirement};
+use pagegate_controller::message::OperatorRequest;
+use pagegate_protocol::NamespaceId;
+use pagegate_protocol::access::{Label, Recovery};
+
+use super::{CONCURRENT_LISTING_COUNT, Downloads, ScratchDirectory, describe_point};
+use crate::admin::AdminClient;
+use crate::cluster_status::NodeReport;
+use crate::commands::connect_host_with;
+use crate::commands::file_transfer::JobArguments;
+use crate::commands::output::{print_diagnostic, print_line};
+use crate::commands::progress::Progress;
+use crate::membership::call_leader;
+use crate::process::listen_for_shutdown;
+
+const POLL_INTERVAL: Duration = Duration::from_millis(50);
+/// How long the reachable nodes may take to adopt a map.
+const MAP_TIMEOUT: Duration = Duration::from_secs(30);
+
+#[derive(clap::Args)]
+pub struct RecoverArguments {
+    /// The archive of the lost cluster: s3://BUCKET/PREFIX or a directory
+    #[arg(long = "from", value_name = "URL")]
+    url: ArchiveUrl,
+    /// A point of `history --from URL`, an RFC 3339 time, or an age like 20m [default: the newest
+    /// consistent point, or that of an interrupted recovery]
+    #[arg(long = "at", value_name = "POINT")]
+    selector: Option<PointSelector>,
+    #[command(flatten)]
+    jobs: JobArguments,
+}
+
+pub async fn recover_cluster(config_path: &Path, arguments: RecoverArguments) -> Result<()> {
+    let (url, selector, job_count) =
+        (&arguments.url, arguments.selector, arguments.jobs.get_count());
+    let admin = AdminClient::from_file(config_path)?;
+    let map = admin.fetch_map().await?;
+    let (unfinished, own_id) = (map.access.recovery.clone(), map.cluster_id);
+    let archive = Archive::discover(url).await?;
+    ensure!(
+        Some(archive.get_cluster_id()) != own_id,
+        "{url} is this cluster's own archive; use `pagegate restore`, or recover into a new cluster"
+    );
+    let selector = match (selector, &unfinished) {
+        (Some(selector), _) => selector,
+        (None, Some(recovery)) => recovery.point.parse().map_err(anyhow::Error::msg)?,
+        (None, None) => PointSelector::Latest,
+    };
+    let point = archive.find_point(&selector, Requirement::Consistent).await?;
+    let id = point.get_summary().id;
+    ensure!(
+        point.get_map().access.recovery.is_none(),
+        "point {id} is of a cluster that was still being recovered; use the archive of its source"
+    );
+    print_diagnostic(format_args!(
+        "recovering point {} of cluster {}",
+        describe_point(&point),
+        archive.get_cluster_id()
+    ));
+    let databases = list_databases(&point).await?;
+    if unfinished.is_none() {
+        for (_, namespace) in map.access.iter_namespaces() {
+            if let Some(database) =
+                connect_admin_host(config_path, namespace).await?.list("").await?.first()
+            {
+                bail!("the cluster is not empty: it has database {:?}", database.name.as_str());
+            }
+        }
+    }
+    let namespaces: BTreeMap<_, _> = point.get_map().access.iter_namespaces().collect();
+    let recovery = Recovery { cluster_id: archive.get_cluster_id(), point: id.to_string() };
+    let request = OperatorRequest::UpdateRecovery(
+        recovery.clone(),
+        Some(namespaces.values().cloned().collect()),
+    );
+    publish_change(&admin, request).await?;
+
+    let (database_count, downloads) =
+        (databases.values().map(Vec::len).sum(), Downloads::default());
+    let progress = downloads.start_progress("recovered", database_count);
+    let copy = RecoveryCopy {
+        downloads,
+        progress,
+        directory: ScratchDirectory::create(config_path)?,
+        job_count,
+    };
+    let copy_all = async {
+        for (id, namespace) in namespaces {
+            let host = connect_admin_host(config_path, namespace).await?;
+            copy.copy_databases(&host, databases.get(&id).map_or(&[], Vec::as_slice)).await?;
+        }
+        Ok(())
+    };
+    let signal = listen_for_shutdown()?;
+    let result = tokio::select! {
+        result = copy_all => result,
+        () = signal => Err(anyhow::anyhow!("it was interrupted by a signal")),
+    };
+    result.context(
+        "the recovery is incomplete, and the cluster refuses hosts; run this command again",
+    )?;
+    drop(copy);
+    publish_change(&admin, OperatorRequest::UpdateRecovery(recovery, None)).await?;
+    print_line(format_args!(
+        "recovered {database_count} databases from point {}",
+        describe_point(&point)
+    ))
+}
+
+/// Returns the databases of each namespace, in the order that takes the fewest requests to read.
+async fn list_databases(point: &Point) -> Result<BTreeMap<NamespaceId, Vec<ArchivedDatabase>>> {
+    let listings =
+        stream::iter(point.get_map().iter_shards()).map(|shard| point.list_databases(shard));
+    let (mut listings, mut databases) =
+        (listings.buffered(CONCURRENT_LISTING_COUNT), BTreeMap::<_, Vec<_>>::new());
+    while let Some(listing) = listings.try_next().await? {
+        listing
+            .into_iter()
+            .for_each(|it| databases.entry(it.id.get_namespace()).or_default().push(it));
+    }
+    Ok(databases)
+}
+
+/// A host with a namespace presents the admin credential, which a recovering cluster accepts.
+async fn connect_admin_host(config_path: &Path, namespace: Label) -> Result<Host> {
+    connect_host_with(config_path, |config| config.select_namespace(Some(namespace))).await
+}
+
+/// Returns once every reachable node has the map with the change of `request`.
+async fn publish_change(admin: &AdminClient, request: OperatorRequest) -> Result<()> {
+    let version: u64 = call_leader(admin, request).await?;
+    let is_behind = |node: &NodeReport| {
+        node.status.as_ref().is_some_and(|it| it.standby.is_none() && it.map_version < version)
+    };
+    let wait = async {
+        while admin.get_cluster_status().await.nodes.iter().any(is_behind) {
+            tokio::time::sleep(POLL_INTERVAL).await;
+        }
+    };
+    let result = tokio::time::timeout(MAP_TIMEOUT, wait).await;
+    result.with_context(|| format!("a node has not adopted map {version} within {MAP_TIMEOUT:?}"))
+}
+
+struct RecoveryCopy {
+    downloads: Downloads,
+    progress: Progress,
+    directory: ScratchDirectory,
+    job_count: usize,
+}
+
+impl RecoveryCopy {
+    async fn copy_databases(&self, host: &Host, databases: &[ArchivedDatabase]) -> Result<()> {
+        let mut missing: BTreeMap<_, _> =
+            databases.iter().map(|it| (&it.name, it.file_size)).collect();
+        for stored in host.list("").await? {
+            ensure!(
+                missing.remove(&stored.name) == Some(stored.file_size),
+                "database {:?} is not that of the point; delete it with the option --namespace",
+                stored.name.as_str()
+            );
+            self.progress.count_database();
+        }
+        let databases = stream::iter(databases.iter().filter(|it| missing.contains_key(&it.name)));
+        databases
+            .map(|it| self.copy_database(host, it))
+            .buffer_unordered(self.job_count)
+            .try_collect()
+            .await
+    }
+
+    async fn copy_database(&self, host: &Host, database: &ArchivedDatabase) -> Result<()> {
+        let (path, name) = (self.directory.get_path(database.id), &database.name);
+        self.downloads.write_file(database, &path).await?;
+        match import_verified_file(host, path.clone(), name.clone()).await {
+            // The import of an interrupted run has taken effect after the listing.
+            Ok(()) | Err(Error::AlreadyExists(_)) => self.progress.count_database(),
+            Err(error) => {
+                return Err(error).with_context(|| format!("cannot store {:?}", name.as_str()));
+            }
+        }
+        std::fs::remove_file(&path).with_context(|| format!("cannot remove {path:?}"))
+    }
+}

@@ -1,0 +1,360 @@
+//! `restore`: rolls databases back in place.
+//!
+//! ```text
+//! download and verify all -> fence all -> take the undo point -> replace or delete each
+//! ```
+//!
+//! Invariant: a database is overwritten only at a commit that a printed point has. No database opens
+//! again before it is restored, so a restored one never meets one that is not.
+
+use std::collections::BTreeMap;
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result, anyhow, bail, ensure};
+use futures_util::{StreamExt, TryStreamExt, stream};
+use indicatif::HumanBytes;
+use pagegate::binding::PendingReplacement;
+use pagegate::{Error, Host};
+use pagegate_archive::{ArchivedDatabase, Point, PointId, PointSelector};
+use pagegate_protocol::{DatabaseId, DatabaseName};
+
+use super::{Downloads, History, ScratchDirectory, describe_point};
+use crate::commands::connect_host;
+use crate::commands::file_transfer::{JobArguments, normalize_prefix, start_progress};
+use crate::commands::output::{format_error, print_diagnostic, print_line};
+use crate::process::listen_for_shutdown;
+
+/// The opens, or the lookups, that are in flight at once.
+const CONCURRENT_REQUEST_COUNT: usize = 256;
+/// The points that may fail, or lack a commit, before a restore gives up.
+const MAX_POINT_ATTEMPT_COUNT: usize = 5;
+/// The times that a database may be opened by others during its restore.
+const MAX_ROUND_COUNT: usize = 10;
+
+#[derive(clap::Args)]
+pub struct RestoreArguments {
+    #[arg(value_name = "NAME", required_unless_present = "names_from")]
+    names: Vec<String>,
+    /// A point of `history`, an RFC 3339 time, or an age like 20m. A time selects the last point before it
+    #[arg(long = "at", value_name = "POINT")]
+    selector: PointSelector,
+    /// Restore every database that is or was under NAME/ (all, if NAME is empty)
+    #[arg(long = "recursive", short = 'r')]
+    is_recursive: bool,
+    /// Read further names from this file, one on each line; - is standard input
+    #[arg(long, value_name = "FILE")]
+    names_from: Option<PathBuf>,
+    /// Print what would happen, and change nothing
+    #[arg(long = "dry-run")]
+    is_dry_run: bool,
+    #[command(flatten)]
+    jobs: JobArguments,
+}
+
+/// A database, and its state at the point.
+struct Target {
+    name: DatabaseName,
+    id: DatabaseId,
+    /// `None` if it did not exist then.
+    archived: Option<ArchivedDatabase>,
+}
+
+type Fenced<'a> = Vec<(&'a Target, PendingReplacement)>;
+
+pub async fn restore_databases(config_path: &Path, options: RestoreArguments) -> Result<()> {
+    let names = read_names(&options)?;
+    let (history, host) = (History::open(config_path).await?, connect_host(config_path).await?);
+    let (point, mut targets) = match options.is_recursive {
+        true => find_prefixes(&history, &host, &names, &options.selector).await?,
+        false => find_names(&history, &host, &names, &options.selector).await?,
+    };
+    if options.is_dry_run {
+        return print_plan(&point, targets);
+    }
+    // This order takes the fewest requests to the archive.
+    targets.sort_by_key(|target| target.id);
+    let restore = Restore {
+        history,
+        host,
+        directory: ScratchDirectory::create(config_path)?,
+        job_count: options.jobs.get_count(),
+    };
+    let signal = listen_for_shutdown()?;
+    tokio::select! {
+        result = restore.run(&targets) => result?,
+        () = signal => bail!("the restore was interrupted by a signal; repeat it with --at {}", point.get_summary().id),
+    }
+    let deleted_count = targets.iter().filter(|target| target.archived.is_none()).count();
+    print_diagnostic(format_args!(
+        "restored {} databases to point {}, and deleted {deleted_count} that did not exist then",
+        targets.len() - deleted_count,
+        describe_point(&point)
+    ));
+    Ok(())
+}
+
+fn read_names(options: &RestoreArguments) -> Result<Vec<String>> {
+    let mut names = options.names.clone();
+    if let Some(path) = &options.names_from {
+        let text = match path.as_os_str() == "-" {
+            true => std::io::read_to_string(std::io::stdin()),
+            false => std::fs::read_to_string(path),
+        };
+        let text = text.with_context(|| format!("cannot read the names in {path:?}"))?;
+        // With --recursive, an empty line would select every database.
+        names.extend(text.lines().filter(|line| !line.is_empty()).map(String::from));
+    }
+    ensure!(!names.is_empty(), "--names-from has no names");
+    names.sort();
+    names.dedup();
+    Ok(names)
+}
+
+async fn find_names(
+    history: &History,
+    host: &Host,
+    names: &[String],
+    selector: &PointSelector,
+) -> Result<(Point, Vec<Target>)> {
+    let mut names =
+        names.iter().map(|name| name.parse()).collect::<Result<Vec<DatabaseName>, _>>()?;
+    names.sort_by_key(DatabaseName::to_id);
+    let ids: Vec<_> = names.iter().map(|name| history.get_id(name)).collect();
+    let point = history.find_point(selector, &ids).await?;
+    let find_target = async |(name, id): (DatabaseName, DatabaseId)| {
+        let archived = point.find_database(id).await?;
+        if archived.is_none() {
+            host.get_database_status(name.as_str()).await.map_err(|error| match error {
+                Error::NotFound(_) => {
+                    anyhow!("{error}, and did not at point {}", describe_point(&point))
+                }
+                error => error.into(),
+            })?;
+        }
+        anyhow::Ok(Target { name, id, archived })
+    };
+    let lookups = stream::iter(names.into_iter().zip(ids)).map(find_target);
+    let targets = lookups.buffered(super::CONCURRENT_LISTING_COUNT).try_collect().await?;
+    Ok((point, targets))
+}
+
+/// Finds the databases that are under `names` now, or were at the point.
+async fn find_prefixes(
+    history: &History,
+    host: &Host,
+    names: &[String],
+    selector: &PointSelector,
+) -> Result<(Point, Vec<Target>)> {
+    let prefixes: Vec<_> = names.iter().map(|name| normalize_prefix(name)).collect();
+    let point = history.find_point(selector, &[]).await?;
+    let archived = history.list_databases(&point, &prefixes).await?;
+    let mut states: BTreeMap<_, _> =
+        archived.into_iter().map(|(name, it)| (name, Some(it))).collect();
+    for prefix in &prefixes {
+        for database in host.list(prefix).await? {
+            states.entry(database.name).or_default();
+        }
+        ensure!(
+            states.keys().any(|name| name.as_str().starts_with(prefix)),
+            "no database name starts with {prefix:?}, and none did at point {}",
+            describe_point(&point)
+        );
+    }
+    let build_target = |(name, archived)| Target { id: history.get_id(&name), name, archived };
+    Ok((point, states.into_iter().map(build_target).collect()))
+}
+
+fn print_plan(point: &Point, mut targets: Vec<Target>) -> Result<()> {
+    targets.sort_by(|left, right| left.name.cmp(&right.name));
+    for Target { name, archived, .. } in &targets {
+        print_line(match archived {
+            Some(database) => format!("would restore {name} ({})", HumanBytes(database.file_size)),
+            None => format!("would delete {name}, which did not exist then"),
+        })?;
+    }
+    print_diagnostic(format_args!("nothing was changed; the point is {}", describe_point(point)));
+    Ok(())
+}
+
+struct Restore {
+    history: History,
+    host: Host,
+    directory: ScratchDirectory,
+    job_count: usize,
+}
+
+impl Restore {
+    async fn run(&self, targets: &[Target]) -> Result<()> {
+        self.download_files(targets).await?;
+        let (_, status) = self.history.admin.get_archive_status().await?;
+        ensure!(
+            status.is_leader,
+            "the controller has no leader, which takes the undo point; nothing was changed"
+        );
+        let mut fenced = self.fence_databases(targets).await?;
+        let progress = start_progress(&self.host, "restored", targets.len());
+        let mut failure_count = 0;
+        for round in 0..MAX_ROUND_COUNT {
+            let undo_point = match self.take_undo_point(&fenced).await {
+                Ok(id) => id,
+                Err(error) => {
+                    let context = format!(
+                        "{} databases were not changed, but their owners were stopped",
+                        fenced.len()
+                    );
+                    cancel_replacements(fenced).await;
+                    return Err(error.context("cannot take the undo point").context(context));
+                }
+            };
+            if round == 0 {
+                print_line(undo_point)?;
+            }
+            for (target, _) in fenced.iter().filter(|_| round > 0) {
+                progress.print_note(format_args!(
+                    "{:?} was opened during its restore; point {undo_point} has its later commits",
+                    target.name.as_str()
+                ));
+            }
+            let apply = |(target, replacement)| async move {
+                (target, self.apply_target(target, replacement).await)
+            };
+            let mut results = stream::iter(std::mem::take(&mut fenced))
+                .map(apply)
+                .buffer_unordered(self.job_count);
+            while let Some((target, result)) = results.next().await {
+                match result {
+                    Ok(Some(replacement)) => fenced.push((target, replacement)),
+                    Ok(None) => progress.count_database(),
+                    Err(error) => {
+                        failure_count += 1;
+                        let error =
+                            error.context(format!("cannot restore {:?}", target.name.as_str()));
+                        progress.print_note(format_args!("error: {}", format_error(&error)));
+                    }
+                }
+            }
+            if fenced.is_empty() {
+                break;
+            }
+        }
+        for (target, _) in &fenced {
+            failure_count += 1;
+            progress.print_note(format_args!(
+                "error: other opens have interrupted each restore of {:?}",
+                target.name.as_str()
+            ));
+        }
+        cancel_replacements(fenced).await;
+        ensure!(failure_count == 0, "{failure_count} of {} databases failed", targets.len());
+        Ok(())
+    }
+
+    async fn download_files(&self, targets: &[Target]) -> Result<()> {
+        let (downloads, databases) =
+            (Downloads::default(), targets.iter().flat_map(|it| &it.archived));
+        let progress = downloads.start_progress("downloaded", databases.clone().count());
+        let download = async |database: &ArchivedDatabase| {
+            downloads.write_file(database, &self.directory.get_path(database.id)).await?;
+            progress.count_database();
+            anyhow::Ok(())
+        };
+        let result = stream::iter(databases)
+            .map(download)
+            .buffer_unordered(self.job_count)
+            .try_collect::<()>();
+        result.await.context("nothing was changed")
+    }
+
+    async fn fence_databases<'a>(&self, targets: &'a [Target]) -> Result<Fenced<'a>> {
+        let open = async |target: &'a Target| {
+            (target, PendingReplacement::open(&self.host, target.name.clone()).await)
+        };
+        let mut results =
+            stream::iter(targets).map(open).buffer_unordered(CONCURRENT_REQUEST_COUNT);
+        let mut fenced = Vec::new();
+        while let Some((target, result)) = results.next().await {
+            match result {
+                Ok(replacement) => fenced.push((target, replacement)),
+                Err(error) => {
+                    drop(results);
+                    cancel_replacements(fenced).await;
+                    let name = target.name.as_str();
+                    bail!(
+                        "cannot open {name:?}: {error}; no database was changed, but owners were stopped"
+                    );
+                }
+            }
+        }
+        fenced.sort_by_key(|(target, _)| target.id);
+        Ok(fenced)
+    }
+
+    /// Returns a new point that has at least the commits that each replacement has found.
+    async fn take_undo_point(&self, fenced: &Fenced<'_>) -> Result<PointId> {
+        let mut attempt_count = 0;
+        loop {
+            attempt_count += 1;
+            let attempt = async {
+                let result = self.history.admin.take_point().await??;
+                attempt_count -= usize::from(result.is_catching_up);
+                let point = self.history.archive.open_point(&result.summary).await?;
+                let check = async |(target, replacement): &(&Target, PendingReplacement)| {
+                    let archived =
+                        point.find_database(target.id).await?.map(|it| it.commit_sequence);
+                    let name = target.name.as_str();
+                    ensure!(
+                        archived >= replacement.get_commit_sequence(),
+                        "it lacks the last commits of {name:?}"
+                    );
+                    Ok(())
+                };
+                stream::iter(fenced)
+                    .map(check)
+                    .buffered(super::CONCURRENT_LISTING_COUNT)
+                    .try_collect::<()>()
+                    .await?;
+                anyhow::Ok(result.summary.id)
+            };
+            match attempt.await {
+                Err(_) if attempt_count < MAX_POINT_ATTEMPT_COUNT => {
+                    tokio::time::sleep(std::time::Duration::from_secs(1)).await
+                }
+                result => return result,
+            }
+        }
+    }
+
+    /// Returns a new replacement if another owner has committed since the undo point.
+    async fn apply_target(
+        &self,
+        target: &Target,
+        mut replacement: PendingReplacement,
+    ) -> Result<Option<PendingReplacement>> {
+        let (saved_sequence, path) =
+            (replacement.get_commit_sequence(), self.directory.get_path(target.id));
+        if target.archived.is_none() {
+            if !replacement.is_owner().await {
+                return Ok(Some(PendingReplacement::open(&self.host, target.name.clone()).await?));
+            }
+            return match self.host.delete(target.name.as_str()).await {
+                Ok(()) | Err(Error::NotFound(_)) => Ok(None),
+                Err(error) => Err(error.into()),
+            };
+        }
+        for _ in 0..MAX_ROUND_COUNT {
+            let Some(next) = replacement.try_write_file(path.clone()).await? else {
+                drop(std::fs::remove_file(path));
+                return Ok(None);
+            };
+            replacement = next;
+            if replacement.get_commit_sequence() != saved_sequence {
+                break;
+            }
+        }
+        Ok(Some(replacement))
+    }
+}
+
+async fn cancel_replacements(fenced: Fenced<'_>) {
+    stream::iter(fenced).for_each_concurrent(None, |(_, replacement)| replacement.cancel()).await;
+}

@@ -1,0 +1,148 @@
+//! Reads of the past, and rollbacks in place.
+
+use std::time::SystemTime;
+
+use pagegate::rusqlite::Connection;
+
+use crate::payments::{Market, ROOM_COUNT, audit_gold};
+use crate::support::command::format_path;
+use crate::{create_point, list_values, run_command, set_value, start_cluster, toggle_damage};
+
+#[tokio::test(flavor = "multi_thread")]
+async fn export_and_shell_read_a_point_and_leave_the_owner_running() {
+    let cluster = start_cluster().await;
+    set_value(&cluster, "eu/room", "old").await;
+    cluster.run_sql("eu/empty", "").await;
+    let point = create_point(&cluster).await;
+    tokio::time::sleep(std::time::Duration::from_millis(10)).await;
+    let time = humantime::format_rfc3339_millis(SystemTime::now()).to_string();
+    set_value(&cluster, "eu/room", "new").await;
+    set_value(&cluster, "eu/later", "new").await;
+    create_point(&cluster).await;
+    let owner = cluster.connect_host().await.open("eu/room").await.unwrap();
+
+    let path = cluster.get_scratch_path("room.db");
+    for (selector, expected) in
+        [(point.as_str(), "old"), (&time, "old"), ("latest", "new"), ("0s", "new")]
+    {
+        run_command(&cluster, &["export", "eu/room", format_path(&path), "--at", selector]).await;
+        let value = Connection::open(&path)
+            .unwrap()
+            .query_row("SELECT x FROM t", [], |row| row.get::<_, String>(0));
+        assert_eq!(value.unwrap(), expected, "{selector}");
+        let shell = cluster.build_command(&["sql", "eu/room", "--at", selector]);
+        assert_eq!(
+            shell.with_input("BEGIN; SELECT x FROM t; COMMIT;").expect_success().await.trim_end(),
+            expected
+        );
+    }
+    let shell = cluster.build_command(&["sql", "eu/room", "--at", &point]);
+    shell.with_input("DELETE FROM t;").expect_failure("read-only").await;
+    let export = cluster.build_command(&["export", "eu/later", format_path(&path), "--at", &point]);
+    export.expect_failure("did not exist at point").await;
+    cluster
+        .build_command(&["sql", "eu/room", "--at", &point, "--create"])
+        .expect_failure("--create")
+        .await;
+    let directory = cluster.get_scratch_path("rooms");
+    let output =
+        run_command(&cluster, &["export", "-r", "eu", format_path(&directory), "--at", &point])
+            .await;
+    assert_eq!(
+        (output.as_str(), directory.read_dir().unwrap().count()),
+        ("exported 2 databases", 2)
+    );
+    owner.confirm_ownership().await.unwrap();
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn restore_rolls_back_changes_deletes_and_creates_and_its_point_undoes_that() {
+    let cluster = start_cluster().await;
+    for name in ["eu/changed", "eu/deleted", "europe"] {
+        set_value(&cluster, name, "old").await;
+    }
+    let point = create_point(&cluster).await;
+    for name in ["eu/changed", "eu/created", "europe"] {
+        set_value(&cluster, name, "new").await;
+    }
+    run_command(&cluster, &["delete", "eu/deleted"]).await;
+    let present = "eu/changed=new eu/created=new europe=new";
+    let owner = cluster.connect_host().await.open("eu/changed").await.unwrap();
+
+    let plan =
+        run_command(&cluster, &["restore", "eu", "--recursive", "--at", &point, "--dry-run"]).await;
+    let actions: Vec<_> = plan
+        .lines()
+        .map(|line| line.split([' ', ',']).skip(1).take(2).collect::<Vec<_>>().join(" "))
+        .collect();
+    assert_eq!(actions, ["restore eu/changed", "delete eu/created", "restore eu/deleted"]);
+    assert_eq!(list_values(&cluster).await, present);
+    owner.confirm_ownership().await.unwrap();
+
+    let undo_point = run_command(&cluster, &["restore", "eu", "--recursive", "--at", &point]).await;
+    assert_eq!(list_values(&cluster).await, "eu/changed=old eu/deleted=old europe=new");
+    owner.confirm_ownership().await.unwrap_err();
+
+    let path = cluster.get_scratch_path("names");
+    std::fs::write(&path, "eu/created\r\n\neu/deleted\neu/changed\n").unwrap();
+    run_command(
+        &cluster,
+        &["restore", "eu/changed", "--names-from", format_path(&path), "--at", &undo_point],
+    )
+    .await;
+    assert_eq!(list_values(&cluster).await, present);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn restore_that_cannot_succeed_fences_nobody() {
+    let (cluster, other) = tokio::join!(start_cluster(), start_cluster());
+    cluster.run_sql("room", "CREATE TABLE t AS SELECT randomblob(1000000) x;").await;
+    let (point, foreign_point) = (create_point(&cluster).await, create_point(&other).await);
+    let owner = cluster.connect_host().await.open("room").await.unwrap();
+    toggle_damage(&cluster);
+    for (arguments, message) in [
+        (&["room", "--at", &point][..], "the archive is damaged"),
+        (&["room", "--at", &foreign_point], "of another cluster"),
+        (&["room", "--at", "1h"], "has no point before"),
+        (&["room", "--at", "yesterday"], "is not an identifier"),
+        (&["room", "rom", "--at", &point], "\"rom\" does not exist"),
+        (&["rom", "--recursive", "--at", &point], "no database name starts with"),
+        (&["--names-from", "/dev/null", "--at", &point], "has no names"),
+        (&["--at", &point], "required"),
+        (&["room"], "--at"),
+    ] {
+        let output = cluster
+            .build_command(&[&["restore"], arguments].concat())
+            .expect_failure(message)
+            .await;
+        assert_eq!(output, "");
+        owner.confirm_ownership().await.expect(message);
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn rooms_that_trade_and_reopen_during_their_restore_keep_their_gold() {
+    let cluster = start_cluster().await;
+    let market = Market::start(&cluster.connect_host().await).await;
+    let audit = async |point: &str| {
+        let directory = cluster.get_scratch_path(point);
+        run_command(&cluster, &["export", "-r", "market", format_path(&directory), "--at", point])
+            .await;
+        let (difference, credit_count) = audit_gold(&directory);
+        assert_eq!(difference, 0, "at point {point}");
+        credit_count
+    };
+    for _ in 0..3 {
+        market.wait_for_payments(50).await;
+        let point = create_point(&cluster).await;
+        let credit_count = audit(&point).await;
+        market.wait_for_payments(300).await;
+        let undo_point =
+            run_command(&cluster, &["restore", "market", "-r", "--at", &point, "--jobs", "2"])
+                .await;
+        // Each room's payment in flight may have been credited before the point.
+        assert!(audit(&undo_point).await + ROOM_COUNT as u64 >= credit_count + 300);
+        market.wait_for_payments(50).await;
+        audit(&create_point(&cluster).await).await;
+    }
+}
