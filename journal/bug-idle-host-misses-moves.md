@@ -15,5 +15,5 @@ its next commit stopped the generation.
 asked for the map every 30 s. It now asks every second, on the connection that it keeps: `host_without_a_database_follows_the_replacement_of_every_node`. The cost is one small request a second for each host. A host that
 reaches no node also tries another one each second.
 
-**Still open.** The model tester of the `operator14` report (find 3) showed that the kept node can be one that is cut from its peers, and has an old map. A random node at each sweep was an earlier design, which opened
-two sockets every 30 s and would only shorten the window; it was not tried again. The expected failure is `idle_host_asks_another_node_than_the_one_that_it_keeps`.
+**A stale node.** The model tester of the `operator14` report (find 3) showed that the kept node can be one that is cut from its peers, and has an old map. A random node at each sweep was an earlier design, which opened
+two sockets every 30 s and would only shorten the window; it was not tried again. An idle host now keeps two nodes in different zones, at the cost of two more sockets: `an_idle_host_keeps_the_two_nodes_that_it_asks_for_the_map`.

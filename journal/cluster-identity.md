@@ -82,5 +82,6 @@ current holder of a commit, a foreign disk and a member that lags, that could ha
 ## Configurations and voters
 
 A node now answers a host's request of a later epoch with its own configuration, so a host counts a quorum of an epoch that it never had. It keeps none of an earlier history.
-A request of an earlier epoch still gets the map's version, because the host also needs the new members' addresses.
+A request of an earlier epoch gets the map's recent changes, which also have the new members' addresses, once a second on each connection. Further ones get the version, and so do all
+while over half of the shards are changing. A single configuration would have needed sessions whose nodes the host's map lacks.
 An overloaded node adopts up to eight maps beyond its WAL's limits. With two zones up, a dead voter is replaced from one of them.

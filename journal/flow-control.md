@@ -39,6 +39,13 @@ returns the credit of those bytes and proves that each earlier request was answe
 - That exemption first covered only a record's first send. On a busy machine, some tickets of 20,000 databases still failed 30 s after a stall
   began. A simulated reconnection with a long exchange of heads failed 12,978 of 13,632 tickets, and none once that wait was exempt too.
 - A replica that copied on every `Sync` fetched records that were still on their way from the host. It now copies only durable ones.
+- Those exemptions had no bound. Each later record that waited for a refusing node's credit excused the whole stall again. Once a node has refused or lost a record, or lags, they now add at most one `durability_timeout`.
+  That bound for every node failed the tickets of the long exchange above.
+- A restarting node told a host once that it could not vote, and left later requests for its head unanswered. The host reported it as silent, and `status` counted all of its
+  shards as unavailable. Each `Sync` is now refused, and a refusal counts as an answer.
+- The chunks of a large commit shared its buffer, so one chunk in the queue of a silent node kept all of it, uncharged. Each is now copied once. Copying when a link becomes silent
+  would miss the frame that is being written. The cost of that copy is not measured.
+- A query was repeated every second to a node that had not answered. It now waits for the same proof as the requests for the map.
 
 The deliberate bugs `SendWithoutCredit`, `ExchangeBeforeSettlement`, `IgnoreLostReply` and `WithholdFromQuorum` each remove one rule, and
 the simulator finds each.

@@ -64,11 +64,16 @@ pub(crate) async fn query_shard<T, R>(
             let config = *maps.borrow().get_config(shard);
             // The first is that of the map.
             let mut epochs = vec![EpochVotes::<T>::new(config)];
+            let mut unanswered_ids = BTreeSet::new();
             loop {
                 let nodes: BTreeSet<_> =
                     epochs.iter().flat_map(EpochVotes::iter_pending_nodes).collect();
                 for node in nodes {
-                    exchange.send(node, build_request(config.epoch, exchange.token));
+                    let request = build_request(config.epoch, exchange.token);
+                    match unanswered_ids.insert(node) {
+                        true => exchange.send(node, request),
+                        false => exchange.repeat(node, request),
+                    }
                 }
                 loop {
                     let received = tokio::select! {
@@ -77,6 +82,7 @@ pub(crate) async fn query_shard<T, R>(
                     };
                     let Ok(received) = received else { break };
                     let (node, reply) = received?;
+                    unanswered_ids.remove(&node);
                     if let Reply::Unavailable { reason, .. } = &reply {
                         last_refusal = format!("; node {node}: {reason}");
                     }

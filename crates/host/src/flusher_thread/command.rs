@@ -70,6 +70,11 @@ pub(super) enum Command {
         node: NodeId,
         request: Box<Request>,
     },
+    /// As `Send`, unless an earlier copy may still be waiting at `node`.
+    Repeat {
+        node: NodeId,
+        request: Box<Request>,
+    },
     /// As `Send`, after the durable records that wait for `node`.
     SendAfterRecords {
         node: NodeId,

@@ -34,6 +34,12 @@ impl Exchange {
         self.flusher.submit(Command::Send { node, request: Box::new(request) });
     }
 
+    /// As [`Self::send`], for a request that `node` has not answered. It is dropped while the earlier
+    /// copies may still be waiting there.
+    pub fn repeat(&self, node: NodeId, request: Request) {
+        self.flusher.submit(Command::Repeat { node, request: Box::new(request) });
+    }
+
     /// As [`Self::send`], after the durable records that wait for `node` because it is slow.
     pub fn send_after_records(&self, node: NodeId, request: Request) {
         self.flusher.submit(Command::SendAfterRecords { node, request: Box::new(request) });

@@ -28,6 +28,9 @@ const SILENCE_TIMEOUT: Duration = Duration::from_millis(50);
 /// request for the map does not count, or an idle host would keep a connection to every node.
 const KEPT_SWEEP_COUNT: u8 = 4;
 
+/// The nodes that an idle host asks for the map. One may be cut off from its peers, and have an old map.
+const MAP_SOURCE_COUNT: usize = 2;
+
 pub(super) enum NodeEvent {
     Link {
         node: NodeId,
@@ -260,25 +263,35 @@ impl Links {
         errors.collect::<BTreeMap<_, _>>().into_values().collect()
     }
 
-    /// Returns a node to ask for the map: a connected one if there is any.
+    /// Returns a node to ask for the map: a connected one, unless too few are. A further one is in
+    /// another zone if possible.
     pub fn select_map_source(&self) -> Option<NodeId> {
         let (map, mut random) = (self.cluster.get_map(), rand::rng());
-        let connected = self.nodes.keys().filter(|node| self.is_responsive(**node));
-        let known = map.nodes.iter().map(|node| node.id);
-        connected.copied().choose(&mut random).or_else(|| known.choose(&mut random))
+        let is_connected = |id| self.nodes.contains_key(&id) && self.is_responsive(id);
+        let (connected, others): (Vec<_>, Vec<_>) =
+            map.nodes.iter().partition(|it| is_connected(it.id));
+        let kept = connected.iter().choose(&mut random);
+        // The connected node is still asked while no other answers.
+        if connected.len() >= MAP_SOURCE_COUNT || kept.is_some() && rand::random() {
+            return kept.map(|node| node.id);
+        }
+        let distant = others.iter().filter(|node| kept.is_none_or(|it| it.zone != node.zone));
+        let other = distant.choose(&mut random).or_else(|| others.iter().choose(&mut random));
+        other.or(kept).map(|node| node.id)
     }
 
     /// Closes the links to the nodes that are not `used_nodes` and have had no recent request.
-    /// Those of one responsive node always stay, so that asking for the map opens no socket.
+    /// Those of `MAP_SOURCE_COUNT` responsive nodes stay, so that asking for the map opens no socket.
     pub fn close_unused(&mut self, used_nodes: &BTreeSet<NodeId>) {
         let is_used = |node: &NodeId, entry: &NodeChannels| {
             entry.remaining_sweep_count > 0 || used_nodes.contains(node)
         };
         let responsive = self.nodes.iter().filter(|(node, _)| self.is_responsive(**node));
-        let map_source =
-            responsive.max_by_key(|(node, entry)| is_used(node, entry)).map(|it| *it.0);
+        let mut map_sources: Vec<_> = responsive.map(|(id, it)| (!is_used(id, it), *id)).collect();
+        map_sources.sort_unstable();
+        map_sources.truncate(MAP_SOURCE_COUNT);
         self.nodes.retain(|node, entry| {
-            let is_kept = is_used(node, entry) || map_source == Some(*node);
+            let is_kept = is_used(node, entry) || map_sources.iter().any(|it| it.1 == *node);
             entry.remaining_sweep_count = entry.remaining_sweep_count.saturating_sub(1);
             is_kept
         });

@@ -51,41 +51,28 @@ async fn only_the_nodes_of_open_databases_stay_connected() {
     let all_nodes: Vec<_> = (0..NODE_COUNT).map(NodeId).collect();
     links.send(&all_nodes, &Request::GetMap { known_version: 0 });
     let database = DatabaseId::from_bytes([0; 16]);
-    links.send(&all_nodes[..2], &Request::Query { database, config_epoch: 1, token: 1 });
-    let used_nodes = BTreeSet::from([NodeId(0)]);
+    links.send(&all_nodes[..3], &Request::Query { database, config_epoch: 1, token: 1 });
+    let used_nodes = BTreeSet::from([NodeId(0), NodeId(1)]);
     for sweep_count in 0..20 {
         links.close_unused(&used_nodes);
         links.send(&[links.select_map_source().unwrap()], &Request::GetMap { known_version: 0 });
-        let expected = if sweep_count < KEPT_SWEEP_COUNT { &[0, 1][..] } else { &[0] };
+        let expected = if sweep_count < KEPT_SWEEP_COUNT { &[0, 1, 2][..] } else { &[0, 1] };
         assert!(list_connected_nodes(&links).iter().eq(expected), "after {sweep_count} sweeps");
     }
 }
 
 #[tokio::test]
-async fn an_idle_host_keeps_the_node_that_it_asks_for_the_map() {
-    let (mut links, _events, _listener) = create_links();
-    let source = links.select_map_source().unwrap();
-    for _ in 0..20 {
-        links.send(&[source], &Request::GetMap { known_version: 0 });
-        links.close_unused(&BTreeSet::new());
-        assert_eq!(links.select_map_source(), Some(source));
-        assert_eq!(list_connected_nodes(&links), BTreeSet::from([source.0]));
-    }
-}
-
-/// An expected failure, and the price of the rule that the previous test checks.
-#[tokio::test]
-#[should_panic(expected = "one node with an old map hides every newer map")]
-async fn idle_host_asks_another_node_than_the_one_that_it_keeps() {
+async fn an_idle_host_keeps_the_two_nodes_that_it_asks_for_the_map() {
     let (mut links, _events, _listener) = create_links();
     let mut sources = BTreeSet::new();
-    for _ in 0..20 {
+    for _ in 0..100 {
         let source = links.select_map_source().unwrap();
         links.send(&[source], &Request::GetMap { known_version: 0 });
         links.close_unused(&BTreeSet::new());
-        sources.insert(source);
+        sources.insert(source.0);
+        assert_eq!(list_connected_nodes(&links), sources);
     }
-    assert!(sources.len() > 1, "one node with an old map hides every newer map");
+    assert_eq!(sources.len(), 2, "one node with an old map hides every newer map");
 }
 
 #[tokio::test]

@@ -269,6 +269,7 @@ impl Worker {
                 output.stop_session(session, StopReason::Closed);
             }
             Command::Send { node, request } => output.links.send(&[node], &request),
+            Command::Repeat { node, request } => client.repeat_request(node, &request, now, output),
             Command::SendAfterRecords { node, request } => {
                 client.send_after_records(node, *request, now, output)
             }

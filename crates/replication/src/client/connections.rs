@@ -60,8 +60,8 @@ pub(super) struct Connection {
     queue_deficit_bytes: usize,
     /// The latest send time that a caller of [`Self::is_settled`] has awaited since the last tick.
     awaited_send_time: Option<Duration>,
-    /// When the unanswered periodic request for the map was sent.
-    map_request_time: Option<Duration>,
+    /// When the oldest repeated request that may be unanswered was sent.
+    repeat_time: Option<Duration>,
     next_exchange: Duration,
     /// The databases that this tick has added to the exchange of heads.
     exchanged_count: u32,
@@ -81,7 +81,7 @@ impl Connection {
             popped_count: 0,
             queue_deficit_bytes: 0,
             awaited_send_time: None,
-            map_request_time: None,
+            repeat_time: None,
             next_exchange: Duration::ZERO,
             exchanged_count: 0,
         }
@@ -260,18 +260,18 @@ impl Connection {
         is_settled && self.is_open
     }
 
-    /// Records a periodic request for the map, unless earlier requests are expected to wait at the
+    /// Records a repeated request, unless earlier requests are expected to wait at the
     /// node for `STALL_INTERVAL`. Returns whether it did.
-    fn start_map_request(&mut self, now: Duration) -> bool {
+    fn admit_repeated_request(&mut self, now: Duration) -> bool {
         let round_trip = self.credits.get_round_trip().unwrap_or_default();
-        let times = [self.map_request_time, self.credits.get_oldest_request_time()];
+        let times = [self.repeat_time, self.credits.get_oldest_request_time()];
         let is_delayed = |time: &Duration| now.max(*time + round_trip) >= *time + STALL_INTERVAL;
         let mut delayed_times = times.into_iter().flatten().filter(is_delayed);
         if self.is_open && delayed_times.any(|time| !self.is_settled(time)) {
             return false;
         }
-        self.map_request_time.take_if(|time| self.credits.is_settled(*time));
-        self.map_request_time.get_or_insert(now);
+        self.repeat_time.take_if(|time| self.credits.is_settled(*time));
+        self.repeat_time.get_or_insert(now);
         true
     }
 
@@ -326,15 +326,15 @@ impl Connections {
         })
     }
 
-    /// Returns whether a periodic request for the map may be sent to `node`, and records it.
-    pub fn start_map_request(&mut self, node: NodeId, now: Duration) -> bool {
+    /// Returns whether a repeated request, such as one for the map, may be sent to `node`, and records it.
+    pub fn admit_repeated_request(&mut self, node: NodeId, now: Duration) -> bool {
         let index = self.indexes.get(&node).copied();
-        index.is_none_or(|index| self[index].start_map_request(now))
+        index.is_none_or(|index| self[index].admit_repeated_request(now))
     }
 
     pub fn finish_map_request(&mut self, node: NodeId) {
         if let Some(index) = self.indexes.get(&node).copied() {
-            self[index].map_request_time = None;
+            self[index].repeat_time = None;
         }
     }
 

@@ -22,7 +22,7 @@ use super::credit::TrafficClass;
 use super::pending::{PendingRecord, PendingRecords};
 use super::route::Route;
 use super::stream::Stream;
-use super::unsealed::{Batch, UnsealedCommits};
+use super::unsealed::{Batch, MAX_COPIED_CHUNK_COUNT, UnsealedCommits};
 use super::window::Window;
 use super::{ClientOutput, StopReason};
 use crate::Votes;
@@ -32,8 +32,6 @@ use crate::instrumentation::{Bug, count_branch, has_bug};
 const DECLARE_DELAY: Duration = Duration::from_secs(1);
 /// The pending bytes of a database beyond which its records are bulk data.
 const SMALL_WINDOW_BYTES: usize = 32 << 10;
-/// A commit of more than this many chunks is a batch of its own.
-const MAX_COPIED_CHUNK_COUNT: usize = 4;
 /// The bulk data that a database seals between two flushes. Other databases' records queue behind
 /// it, on the host and in each node's WAL.
 const BURST_BYTES: usize = 128 << 10;
@@ -74,6 +72,9 @@ pub(super) struct Flusher {
     last_progress: Duration,
     /// The time since `last_progress` in which a record waited for a node that returned credit.
     credit_wait: Duration,
+    /// By slot, whether the replica has since refused or lost a record, or lags. It may never vote, so
+    /// a wait for it raises `credit_wait` only up to `durability_timeout`.
+    has_declined: [bool; SLOT_COUNT],
     last_tick: Duration,
 }
 
@@ -98,6 +99,7 @@ impl Flusher {
             acknowledged: route.create_votes(),
             last_progress: now,
             credit_wait: Duration::ZERO,
+            has_declined: [false; SLOT_COUNT],
             last_tick: now,
             pending: PendingRecords::new(route, start),
         }
@@ -226,6 +228,7 @@ impl Flusher {
 
     fn record_progress(&mut self, now: Duration) {
         (self.last_progress, self.credit_wait) = (now, Duration::ZERO);
+        self.has_declined = [false; SLOT_COUNT];
     }
 
     /// Allows the next `BURST_BYTES`.
@@ -393,11 +396,15 @@ impl Flusher {
         let stream = &mut self.streams[slot];
         let connection = &mut window.connections[stream.connection];
         stream.handle_gap(gap, &self.pending, connection, now, output);
+        // A gap without an end is from a replica that has begun to vote.
+        self.has_declined[slot] =
+            gap.1.is_some() && (self.has_declined[slot] || stream.is_lagging());
     }
 
     /// Records that the replica in `slot` has dropped a record.
     pub fn handle_refusal(&mut self, slot: usize) {
         self.streams[slot].handle_refusal();
+        self.has_declined[slot] = true;
     }
 
     /// Handles the end of the connection of `slot`, or a new one, whose replica is asked for its head.
@@ -410,6 +417,7 @@ impl Flusher {
     ) {
         let index = window.get_connection_index(self.pending.route.get_nodes()[slot]);
         self.streams[slot] = Stream::new(index, self.pending.get_end_index());
+        self.has_declined[slot] = false;
         self.streams[slot].request_head(&self.pending, &mut window.connections[index], now, output);
         if !window.connections[index].is_open {
             self.streams.iter_mut().for_each(Stream::stop_withholding);
@@ -426,6 +434,7 @@ impl Flusher {
     ) {
         let (previous, streams) = (self.pending.route, std::mem::take(&mut self.streams));
         (self.pending.route, self.acknowledged) = (route, route.create_votes());
+        self.has_declined = [false; SLOT_COUNT];
         for (slot, node) in route.get_nodes().iter().enumerate() {
             let Some(previous_slot) = previous.find_slot(*node) else {
                 self.restart_stream(slot, window, now, output);
@@ -496,7 +505,9 @@ impl Flusher {
         if self.is_stalled(MAX_QUEUE_WAIT, now) {
             self.clear_needed_queues(window, now);
         }
-        let mut is_recovery_waiting = false;
+        // A recovery can repeat, so the time between its waits still counts.
+        let recovery_wait = (self.credit_wait + now.saturating_sub(previous_tick))
+            .min(now.saturating_sub(self.last_progress));
         for slot in 0..self.count_slots() {
             let connection = &mut window.connections[self.streams[slot].connection];
             if !self.is_stalled(connection.credits.get_timeout(), now)
@@ -507,23 +518,24 @@ impl Flusher {
             // The credit of a node that has acknowledged the oldest record cannot end the stall.
             let is_vote_missing = self.lacks_ack(slot, self.pending.get_first_index());
             let stream = &mut self.streams[slot];
+            let mut wait = Duration::ZERO;
             if is_vote_missing
                 && stream.is_waiting_for_credit(&self.pending)
                 && let Some(time) = connection.credits.get_last_reply_time()
             {
-                self.credit_wait = self.credit_wait.max(time.saturating_sub(self.last_progress));
+                wait = time.saturating_sub(self.last_progress);
             }
-            is_recovery_waiting |=
-                stream.is_recovery_waiting(connection) && !connection.credits.is_overdue(now);
-            stream.detect_loss(&self.pending, connection, now, output);
+            if stream.is_recovery_waiting(connection) && !connection.credits.is_overdue(now) {
+                wait = wait.max(recovery_wait);
+            }
+            if self.has_declined[slot] {
+                wait = wait.min(window.options.durability_timeout);
+            }
+            self.credit_wait = self.credit_wait.max(wait);
+            self.has_declined[slot] |= stream.detect_loss(&self.pending, connection, now, output);
             if !stream.is_withheld() {
                 self.streams.iter_mut().for_each(Stream::stop_withholding);
             }
-        }
-        if is_recovery_waiting {
-            // A recovery can repeat, so the time between its waits still counts.
-            let stall = now.saturating_sub(self.last_progress);
-            self.credit_wait = stall.min(self.credit_wait + now.saturating_sub(previous_tick));
         }
     }
 }

@@ -103,6 +103,43 @@ fn waits_for_a_node_that_has_voted_do_not_extend_the_timeout() {
 }
 
 #[test]
+fn waits_for_a_node_that_never_votes_at_most_double_the_timeout() {
+    let (mut window, output) = (Window::new(ClientOptions::default()), &mut SentRecords::default());
+    let (mut flusher, timeout) = (create_flusher(&mut window), window.options.durability_timeout);
+    let busy_index = flusher.streams[0].connection;
+    flusher.send_records(None, &mut window, Duration::ZERO, output);
+
+    // Slot 0 returns credit for each record after a wait, and refuses the record.
+    for now in (1..=2 * timeout.as_secs() + 1).map(Duration::from_secs) {
+        let credits = &mut window.connections[busy_index].credits;
+        credits.charge(TrafficClass::Commit, window.options.max_credit_bytes, now);
+        let sequence = credits.start_request(now);
+        flusher.add_commit(Vec::new().into(), 0, &window, now);
+        flusher.send_records(None, &mut window, now, output);
+        flusher.tick(&mut window, now, output);
+        assert_eq!(flusher.has_timed_out(timeout, now), now >= 2 * timeout, "at {now:?}");
+
+        window.connections[busy_index].credits.handle_reply(sequence, 1, now);
+        while window.connections[busy_index].pop_turn(now, output).is_some() {}
+        flusher.send_records(Some(0), &mut window, now, output);
+        flusher.handle_refusal(0);
+    }
+}
+
+#[test]
+fn no_record_of_a_large_commit_keeps_its_memory() {
+    let (mut unsealed, mut patches) = (UnsealedCommits::default(), Vec::new());
+    (0..100)
+        .for_each(|page| _ = patch::encode_difference(page, None, &[1; PAGE_SIZE], &mut patches));
+    let (patches, mut records) = (Bytes::from(patches), Vec::new());
+    unsealed.add_closed_batch(patches.clone(), 100 * PAGE_SIZE as u64, 1);
+    while !unsealed.is_empty() {
+        records.push(unsealed.take_record(2 * PAGE_SIZE).1.patches);
+    }
+    assert!(patches.is_unique() && records.concat() == patches);
+}
+
+#[test]
 fn small_commits_do_not_give_all_bulk_credit_to_the_queue() {
     const CREDIT_BYTES: usize = 64 << 10;
     let options = ClientOptions { max_credit_bytes: CREDIT_BYTES, ..Default::default() };

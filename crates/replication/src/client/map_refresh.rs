@@ -70,7 +70,7 @@ impl Client {
             let count = known.len().min(REFRESH_NODE_COUNT);
             let mut nodes: Vec<_> =
                 known.iter().cycle().skip(first).take(count).map(|it| it.id).collect();
-            nodes.retain(|node| self.window.connections.start_map_request(*node, now));
+            nodes.retain(|node| self.window.connections.admit_repeated_request(*node, now));
             self.map_refresh.next_node_index = (first + count) % known.len();
             output.send(&nodes, &Request::GetMap { known_version: self.map.version });
         }

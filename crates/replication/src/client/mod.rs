@@ -141,6 +141,24 @@ impl Client {
         connection.send_in_order(request, &mut connection.get_end_position(), now, output);
     }
 
+    /// Sends `request`, which belongs to no session, once more, unless the earlier copies may still be
+    /// waiting at `node`.
+    pub fn repeat_request(
+        &mut self,
+        node: NodeId,
+        request: &Request,
+        now: Duration,
+        output: &mut impl ClientOutput,
+    ) {
+        let index = self.window.get_connection_index(node);
+        if self.window.connections.admit_repeated_request(node, now) {
+            output.send(&[node], request);
+        } else {
+            // An idle client has no ticks.
+            self.window.connections[index].tick(now, output);
+        }
+    }
+
     /// Returns the median of the times in which the nodes answer, with their fsync.
     pub fn find_round_trip(&self) -> Option<Duration> {
         self.window.connections.find_median_round_trip()
@@ -393,6 +411,7 @@ impl Client {
             | Reply::Unavailable { token: token @ 1.., .. } => {
                 self.window.reads.record_reply(node, nonce, Some(token), now);
             }
+            Reply::Unavailable { .. } => self.silent_nodes.record_answer(node),
             Reply::Fenced { .. } => {
                 self.window.reads.record_reply(node, nonce, None, now);
                 self.silent_nodes.record_answer(node);

@@ -22,7 +22,7 @@ pub(super) struct SilentNodes {
 }
 
 impl SilentNodes {
-    /// Records an acknowledgement of `node`, or a fence instead of one.
+    /// Records an acknowledgement of `node`, or a fence or a refusal instead of one.
     #[inline]
     pub fn record_answer(&mut self, node: NodeId) {
         self.awaited.remove(&node);
@@ -59,7 +59,7 @@ impl Client {
             count_branch("client: silent nodes reported");
             let request = Request::ReportSilentNodes(Vec::from_iter(silent));
             let mut recipients = Vec::from_iter(recipients);
-            recipients.retain(|node| self.window.connections.start_map_request(*node, now));
+            recipients.retain(|node| self.window.connections.admit_repeated_request(*node, now));
             output.send(&recipients, &request);
             // A silent node may have another address, which changes no epoch and stalls no session.
             output.send(&recipients, &Request::GetMap { known_version: self.map.version });

@@ -300,19 +300,19 @@ impl Stream {
     }
 
     /// Joins the connection's next exchange of heads, if the replica has answered or lost every
-    /// request. The caller lacks its vote.
+    /// request. The caller lacks its vote. Returns whether it did.
     pub fn detect_loss(
         &mut self,
         pending: &PendingRecords,
         connection: &mut Connection,
         now: Duration,
         output: &mut impl ClientOutput,
-    ) {
+    ) -> bool {
         if self.has_unsent(pending)
             || self.is_withheld()
             || !connection.has_passed(self.queue_position)
         {
-            return;
+            return false;
         }
         let send_time = *self.send_time.get_or_insert(now);
         let delay = LAGGING_TIMEOUT_COUNT * connection.credits.get_timeout();
@@ -323,7 +323,9 @@ impl Stream {
         {
             count_branch("flusher: head requested after a loss");
             self.request_head(pending, connection, now, output);
+            return true;
         }
+        false
     }
 }
 

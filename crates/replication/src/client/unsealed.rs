@@ -12,6 +12,8 @@ use pagegate_protocol::{RecordKind, WakeTime, count_pages, patch};
 use super::{COMMIT_OVERHEAD_BYTES, compute_commit_charge};
 use crate::instrumentation::count_branch;
 
+/// A commit of more than this many chunks is a batch of its own, and its chunks share no memory.
+pub(super) const MAX_COPIED_CHUNK_COUNT: usize = 4;
 /// The part of a commit's overhead that stays after a merge: its waiter.
 const WAITER_BYTES: usize = 32;
 /// Commits are merged when their patches have doubled in size and their number is at least this.
@@ -125,8 +127,17 @@ impl UnsealedCommits {
             .find(|end| (chunk_bytes..batch.patches.len()).contains(end));
         let Some(length) = length else { return (kind, batch) };
         count_branch("flusher: chunk sealed");
-        // The chunks share one allocation, so the last record carries the whole charge.
-        let patches = batch.patches.split_to(length);
+        let max_shared_bytes = chunk_bytes.saturating_mul(MAX_COPIED_CHUNK_COUNT);
+        let is_large = batch.patches.len() > max_shared_bytes;
+        // The batch is freed with its last record, which therefore carries the whole charge.
+        let mut patches = batch.patches.split_to(length);
+        if is_large {
+            // A chunk can stay in the queue of a silent node after that, and must not keep the batch.
+            patches = Bytes::copy_from_slice(&patches);
+            if batch.patches.len() <= max_shared_bytes {
+                batch.patches = Bytes::copy_from_slice(&batch.patches);
+            }
+        }
         let chunk = Batch {
             patches,
             file_size: batch.file_size,

@@ -12,12 +12,13 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use pagegate_protocol::{
-    ClusterMap, DatabaseId, MapError, NodeId, NodeInfo, RecentMaps, Reply, Request, ShardId,
+    ClusterMap, DatabaseId, MapDifference, MapError, NodeId, NodeInfo, RecentMaps, Reply, Request,
+    ShardId,
 };
 
 use super::lag_counts::Lag;
 use super::shard::Shard;
-use super::{Change, LogChange, Replica, ReplicaOutput, ShardRecord};
+use super::{Change, ConnectionId, LogChange, Replica, ReplicaOutput, ShardRecord};
 use crate::instrumentation::count_branch;
 
 /// The interval at which one peer, in turn, is asked for its map.
@@ -43,6 +44,9 @@ pub(super) struct Membership {
     tried_source_count: usize,
     next_exchanges: BTreeMap<NodeId, Duration>,
     recent_maps: RecentMaps,
+    /// What hosts were sent for the current map, and the connections that have had it in this second.
+    last_difference: Option<Arc<MapDifference>>,
+    updated_connections: BTreeSet<ConnectionId>,
 }
 
 impl Replica {
@@ -85,6 +89,10 @@ impl Replica {
             owners.extend(self.databases.values().filter_map(|state| state.get_owner_connection()));
         }
         let difference = self.membership.recent_maps.build_difference(&map);
+        self.membership.last_difference = difference.as_ref().map(MapDifference::strip_access);
+        if difference.is_some() {
+            self.membership.updated_connections.clone_from(&owners);
+        }
         let (request, reply) = match difference {
             Some(difference) => {
                 count_branch("membership: map sent as a difference");
@@ -112,6 +120,19 @@ impl Replica {
             });
         }
         Ok(true)
+    }
+
+    /// Answers a request of an earlier epoch with the recent changes of the map, which have the
+    /// configuration and its nodes' addresses. Further requests in flight get only the version.
+    pub(super) fn answer_earlier_epoch(
+        &mut self,
+        connection: ConnectionId,
+        output: &mut impl ReplicaOutput,
+    ) {
+        let Membership { last_difference, updated_connections, .. } = &mut self.membership;
+        let difference = last_difference.clone().filter(|_| updated_connections.insert(connection));
+        let reply = difference.map_or(Reply::MapVersion(self.map.version), Reply::MapDifference);
+        output.send_reply(connection, &reply);
     }
 
     /// Replaces the map, and joins, leaves or reconfigures each shard accordingly.
@@ -283,6 +304,7 @@ impl Replica {
         }
         if now >= membership.next_gossip {
             membership.next_gossip = now + GOSSIP_INTERVAL;
+            membership.updated_connections.clear();
             let start = Bound::Excluded(membership.last_gossip_peer.unwrap_or(self.node));
             let mut peers =
                 self.last_heard.range((start, Bound::Unbounded)).chain(&self.last_heard);

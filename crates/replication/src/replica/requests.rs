@@ -178,7 +178,7 @@ impl Replica {
             return false;
         }
         count_branch("replica: request of an earlier epoch");
-        output.send_reply(connection, &Reply::MapVersion(self.map.version));
+        self.answer_earlier_epoch(connection, output);
         true
     }
 
@@ -297,7 +297,9 @@ impl Replica {
     ) -> Result<(), Refusal> {
         let vote = self.find_vote(id)?;
         if vote.is_none() {
-            return self.defer_owner(connection, id, generation);
+            // A host reports a node that leaves this request unanswered as silent.
+            self.defer_owner(connection, id, generation)?;
+            return self.require_shard_vote(self.map.get_shard(id)).map(drop);
         }
         let database = Self::get_or_insert(&mut self.databases, id);
         if !database.check_fence(connection, generation, output) {

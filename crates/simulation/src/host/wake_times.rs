@@ -51,10 +51,13 @@ impl Simulation {
             }
             let is_due = |contents: &Contents| contents.wake_time.is_some_and(|time| time <= now);
             let is_listed = names.contains(name);
+            // In a joint epoch, two nodes may lack a durable commit, and each quorum may have one of them.
+            let is_exact = !self.map.get_config(self.map.get_shard(oracle.id)).is_joint();
             if oracle.iter_possible_contents().all(is_due) {
                 count_branch("host: due database checked");
                 assert!(is_listed, "missed wake time: {name} is due at {now:?}");
-            } else if listing.is_final() && !oracle.iter_possible_contents().any(is_due) {
+            } else if is_exact && listing.is_final() && !oracle.iter_possible_contents().any(is_due)
+            {
                 assert!(!is_listed, "wrong wake time: {name} is not due at {now:?}");
             }
         }

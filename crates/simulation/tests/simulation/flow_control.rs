@@ -1,8 +1,10 @@
 //! What a host sends to nodes that are stalled, slow, or have lost a reply.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
-use pagegate_protocol::{Reply, Request};
+use pagegate_protocol::{NodeId, Reply, Request};
+use pagegate_replication::client::OpenMode;
 use pagegate_simulation::Endpoint::{Host, Node};
 use pagegate_simulation::{Envelope, LinkMode, Profile, Simulation, Termination, Write};
 
@@ -33,9 +35,17 @@ fn list_record_indexes(frames: &[Envelope]) -> Vec<u64> {
 
 /// Delivers the held requests of host 0 to `node` for `duration`, and returns them.
 fn observe_requests(simulation: &mut Simulation, node: usize, duration: Duration) -> Vec<Envelope> {
+    observe_host_requests(simulation, (0, node), duration)
+}
+
+fn observe_host_requests(
+    simulation: &mut Simulation,
+    (host, node): (usize, usize),
+    duration: Duration,
+) -> Vec<Envelope> {
     let (end, mut observed) = (simulation.get_time() + duration, Vec::new());
     while simulation.get_time() < end {
-        let frames = simulation.take_held_frames(Host(0), Node(node));
+        let frames = simulation.take_held_frames(Host(host), Node(node));
         observed.extend(frames.iter().cloned());
         simulation.deliver_frames(frames);
         simulation.run_for(Duration::from_millis(5));
@@ -176,5 +186,41 @@ pub fn a_copy_that_arrives_after_its_timeout_is_installed() {
     simulation.run_for(SETTLE_TIME);
     let [own, expected] = [C, A].map(|node| simulation.get_log(node, 0).unwrap().get_head());
     assert!(own == expected, "no progress: the log ends at {own:?}");
+    simulation.check_recovery();
+}
+
+/// A restarts while B is down. A report would make its other shards count as unavailable too.
+#[test]
+fn a_node_whose_shard_waits_for_a_peer_is_not_reported_as_silent() {
+    let (mut simulation, session) = start_cluster();
+    [A, B].into_iter().for_each(|node| simulation.stop_node(node, Termination::Crash));
+    simulation.start_node(A);
+    simulation.run_for(Duration::from_secs(1));
+    simulation.send_write(session, Write::Small);
+    let mut reported_ids = BTreeSet::new();
+    for _ in 0..40 {
+        simulation.run_for(Duration::from_millis(500));
+        reported_ids.extend(simulation.get_status(C).unwrap().nodes_silent_for_hosts);
+    }
+    assert_eq!(reported_ids, [NodeId(B as u32)].into());
+    simulation.check_recovery();
+}
+
+#[test]
+fn a_request_of_an_earlier_epoch_is_answered_with_the_configuration() {
+    let profile = Profile { shard_count: 8, spare_node_count: 1, ..Profile::default() };
+    let (mut simulation, session) = start_cluster_with(profile, 0);
+    simulation.close_session(session);
+    simulation.run_for(Duration::from_secs(2));
+    let database = simulation.get_replica(A).unwrap().iter_logs(None).next().unwrap().0;
+    simulation.begin_replacement(simulation.get_map().get_shard(database), C, D);
+    simulation.publish_map(&[A, B, C, D]);
+    simulation.set_link_mode(Host(1), Node(A), LinkMode::Hold);
+    set_host_links(&mut simulation, 1, &[B, C], LinkMode::Drop);
+    simulation.start_open(1, 0, OpenMode::Existing);
+    let frames = observe_host_requests(&mut simulation, (1, A), Duration::from_millis(100));
+    let requests: Vec<_> = frames.iter().flat_map(Envelope::decode_requests).collect();
+    assert!(requests.iter().any(|it| matches!(it, Request::Prepare { config_epoch: 2, .. })));
+    assert!(!requests.iter().any(|it| matches!(it, Request::GetMap { .. })), "{requests:?}");
     simulation.check_recovery();
 }
