@@ -51,6 +51,7 @@ fn the_fixed_seeds_pass_and_reach_every_fault_and_branch() {
     disk_failures::two_corrupted_images_beside_a_lagging_replica_serve_no_page();
     prefetches::changes_beyond_one_reply_are_removed_from_the_copy();
     prefetches::an_open_reads_the_changes_from_another_replica_if_the_first_fails();
+    crate::staged_copies::a_copy_whose_files_cannot_be_written_starts_again();
     page_store::the_scrub_rewrites_a_damaged_tail_from_memory();
     page_store::a_tail_that_is_damaged_at_a_start_is_lost_state();
     page_store::a_delete_ends_the_damage_of_a_database_that_no_node_has_intact();

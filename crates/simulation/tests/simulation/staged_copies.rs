@@ -93,3 +93,19 @@ fn a_copy_continues_at_the_other_peer_while_the_database_changes() {
         simulation.check_recovery();
     }
 }
+
+/// The disk becomes full at each step of the copy.
+#[test]
+pub fn a_copy_whose_files_cannot_be_written_starts_again() {
+    for delay_ms in (0..400).step_by(20) {
+        let (mut simulation, session) = start_cluster_with(build_profile(), 0);
+        simulation.stop_node(C, Termination::Crash);
+        simulation.write_durably(session, Write::Fill(PAGE_COUNT));
+        simulation.run_for(IDLE_TIME);
+        simulation.start_node(C);
+        simulation.run_for(Duration::from_millis(delay_ms));
+        simulation.get_disk(C).limit_free_bytes(Some(0));
+        simulation.run_for(Duration::from_secs(1));
+        simulation.check_recovery();
+    }
+}
