@@ -98,7 +98,7 @@ has over 70 KB, and went to every peer and every owner of a changed shard.
 | **The difference from the sender's map of two to three seconds ago** | Chosen. It applies to any map since then, because a shard's epoch only rises. After three moves it has under 100 bytes. |
 
 The list of nodes can change and change back, so an omitted list travels as its checksum. If over half of the shards have changed, the whole map is
-sent, so the busiest seconds of a doubling gain least. Raft's entries are differences too. Checking a map still visits every shard.
+sent, so the busiest seconds of a doubling gain least. Raft's entries and the WAL's are differences too. Checking a map still visits every shard.
 
 ## Doubling with processes
 

@@ -72,6 +72,7 @@ impl ReplicaOutput for Output<'_> {
                 }
             }
             Change::Shard(_, record) => self.disk.record = Some(record),
+            Change::MapDifference(_) => unreachable!("the map has one shard"),
             Change::Map(map) => self.disk.map = Some(map),
         }
         0

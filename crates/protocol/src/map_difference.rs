@@ -59,6 +59,15 @@ impl MapDifference {
         }
     }
 
+    /// As [`Self::from_maps`], unless `base` is no map of that cluster, or over half of the shards differ.
+    pub fn from_maps_if_short(base: &ClusterMap, map: &ClusterMap) -> Option<Arc<Self>> {
+        // A map of one shard has no short difference, which would only add states to the model check.
+        (base.cluster_id == map.cluster_id && base.version > 0 && map.shards.len() > 1)
+            .then_some(())?;
+        let difference = Self::from_maps(base, map);
+        (2 * difference.shards.len() <= map.shards.len()).then(|| Arc::new(difference))
+    }
+
     /// See [`ClusterMap::strip_access`].
     pub fn strip_access(self: &Arc<Self>) -> Arc<Self> {
         match self.access {
@@ -118,8 +127,6 @@ impl RecentMaps {
 
     /// Returns the changes of those seconds, unless they cover over half of the shards of `map`.
     pub fn build_difference(&self, map: &ClusterMap) -> Option<Arc<MapDifference>> {
-        let base = self.samples.front().filter(|base| base.cluster_id == map.cluster_id)?;
-        let difference = MapDifference::from_maps(base, map);
-        (2 * difference.shards.len() <= map.shards.len()).then(|| Arc::new(difference))
+        MapDifference::from_maps_if_short(self.samples.front()?, map)
     }
 }

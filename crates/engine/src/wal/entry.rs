@@ -7,7 +7,8 @@ use bytes::Bytes;
 use pagegate_protocol::codec::{self, DecodeError};
 use pagegate_protocol::compact::BatchFields;
 use pagegate_protocol::{
-    ClusterMap, DatabaseId, Generation, LogState, Position, Record, ShardId, Snapshot,
+    ClusterMap, DatabaseId, Generation, LogState, MapDifference, Position, Record, ShardId,
+    Snapshot,
 };
 use pagegate_replication::replica::{Change, LogChange, ShardRecord};
 use serde::{Deserialize, Serialize};
@@ -26,6 +27,7 @@ enum Entry<'a> {
     Map(Cow<'a, ClusterMap>),
     /// With the encoded list of the database's layers.
     InstallStaged(DatabaseId, Cow<'a, LogState>, Bytes),
+    MapDifference(Arc<MapDifference>),
 }
 
 /// Appends to `frame` the entry of `record`, which is a `RecordKind::Batch` of `database`.
@@ -60,6 +62,7 @@ pub(crate) fn encode_change(change: &Change, frame: &mut Vec<u8>) {
         Change::Log(id, LogChange::Remove) => Entry::Remove(*id),
         Change::Shard(id, record) => Entry::Shard(*id, Cow::Borrowed(record)),
         Change::Map(map) => Entry::Map(Cow::Borrowed(map)),
+        Change::MapDifference(difference) => Entry::MapDifference(difference.clone()),
     };
     codec::encode_into(&entry, frame);
 }
@@ -94,6 +97,7 @@ impl Entry<'_> {
             ),
             Self::Remove(id) => Change::Log(id, LogChange::Remove),
             Self::Shard(id, record) => Change::Shard(id, record.into_owned()),
+            Self::MapDifference(difference) => Change::MapDifference(difference),
             Self::Map(map) => Change::Map(Arc::new(map.into_owned())),
         }
     }

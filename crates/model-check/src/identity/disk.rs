@@ -103,6 +103,7 @@ impl ReplicaOutput for Output<'_> {
         match change.clone() {
             Change::Log(_, change) => drop(self.disk.log.apply(change)),
             Change::Shard(_, record) => self.disk.record = Some(record),
+            Change::MapDifference(_) => unreachable!("the map has one shard"),
             Change::Map(map) => self.disk.map = Some(map),
         }
         0

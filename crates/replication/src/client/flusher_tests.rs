@@ -129,8 +129,7 @@ fn waits_for_a_node_that_never_votes_at_most_double_the_timeout() {
 #[test]
 fn no_record_of_a_large_commit_keeps_its_memory() {
     let (mut unsealed, mut patches) = (UnsealedCommits::default(), Vec::new());
-    (0..100)
-        .for_each(|page| _ = patch::encode_difference(page, None, &[1; PAGE_SIZE], &mut patches));
+    (0..100).for_each(|page| patch::encode_difference(page, None, &[1; PAGE_SIZE], &mut patches));
     let (patches, mut records) = (Bytes::from(patches), Vec::new());
     unsealed.add_closed_batch(patches.clone(), 100 * PAGE_SIZE as u64, 1);
     while !unsealed.is_empty() {

@@ -4,8 +4,8 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use pagegate_protocol::{
-    ClusterMap, DatabaseId, Generation, LogState, NodeId, PageSelection, Position, Record, Reply,
-    Request, ShardId, Snapshot, Transfer,
+    ClusterMap, DatabaseId, Generation, LogState, MapDifference, NodeId, PageSelection, Position,
+    Record, Reply, Request, ShardId, Snapshot, Transfer,
 };
 use serde::{Deserialize, Serialize};
 
@@ -45,6 +45,8 @@ pub enum Change {
     Log(DatabaseId, LogChange),
     Shard(ShardId, ShardRecord),
     Map(Arc<ClusterMap>),
+    /// The next map, if it changes few of the previous one's shards.
+    MapDifference(Arc<MapDifference>),
 }
 
 /// The pages of a database at one head: `patch_groups` applied in order on the pages that the

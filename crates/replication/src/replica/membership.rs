@@ -69,7 +69,10 @@ impl Replica {
             return Err(MapError::EarlierAccess { found, known });
         }
         count_branch("membership: map adopted");
-        output.persist(&Change::Map(map.clone()));
+        output.persist(&match MapDifference::from_maps_if_short(&self.map, &map) {
+            Some(difference) => Change::MapDifference(difference),
+            None => Change::Map(map.clone()),
+        });
 
         // The map precedes the messages of the new epochs on each connection, which saves their
         // receivers a round trip.

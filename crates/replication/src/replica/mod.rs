@@ -150,6 +150,11 @@ impl Replica {
                     shard.restore_record(&record);
                 }
             }
+            // After a gap in the WAL it may not apply. The node has lost state then, and asks its peers.
+            Change::MapDifference(difference) => {
+                let map = difference.apply_to(&self.map);
+                map.into_iter().for_each(|map| self.replay(lsn, Change::Map(Arc::new(map))));
+            }
             Change::Map(map) => {
                 if map.version > self.map.version && self.map.check_successor(&map).is_ok() {
                     self.apply_map(map);
