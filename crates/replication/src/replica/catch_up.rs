@@ -84,6 +84,8 @@ pub(super) struct CatchUp {
     pub stage: Option<Stage>,
     /// What the open request has achieved, once it has answered for this log.
     pub has_progressed: Option<bool>,
+    /// Whether the peers agreed on a durable log of the `required` rank, so that it needs no comparison.
+    pub is_settled: bool,
     /// Whether a host has asked for records that the log lacks.
     pub is_awaited: bool,
     /// Whether the log was empty at a request, so that all its copies together are a full one.

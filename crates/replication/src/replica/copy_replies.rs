@@ -175,9 +175,15 @@ impl Replica {
         let database = self.databases.get_mut(&id).expect("it has installed a copy");
         let catch_up = database.catch_up.as_mut().expect("it has installed a copy");
         (catch_up.failure_count, catch_up.awaited_disk_bytes) = (0, None);
+        let head = database.log.get_head();
+        let is_settled = catch_up.is_settled
+            && catch_up.required == Some(head.get_rank())
+            && database.log.get_durable_index() == head.position.index;
         self.copies.resume(database, output);
         output.report_repair(shard.id);
-        self.changed_logs.add(database);
+        if !is_settled {
+            self.changed_logs.add(database);
+        }
         database.acknowledge(shard.get_vote(), output);
     }
 

@@ -79,6 +79,8 @@ pub struct Replica {
     last_token: u64,
     /// The most logs in one message.
     page_length: usize,
+    /// When a large page of a summary last arrived.
+    last_large_summary: Option<Duration>,
 }
 
 impl Replica {
@@ -104,6 +106,7 @@ impl Replica {
             start_token: start_nonce,
             last_token: start_nonce >> 1,
             page_length: MAX_LISTED_LOG_COUNT,
+            last_large_summary: None,
         }
     }
 
@@ -200,6 +203,7 @@ impl Replica {
             Reply::Summary { shard, token, summary, page, next }
                 if self.is_current(node, shard, token, summary.incarnations) =>
             {
+                self.record_summary(&summary, now);
                 self.update_shard(shard, output, |it, context| {
                     it.handle_summary(node, (summary, page, next), now, context)
                 });

@@ -4,7 +4,8 @@ use std::time::Duration;
 
 use pagegate_protocol::admin::ShardCondition;
 use pagegate_protocol::{
-    Incarnations, MemberState, NodeId, Reply, ShardConfig, ShardId, StoredShard, SummaryPage,
+    Incarnations, MemberState, NodeId, Reply, ShardConfig, ShardId, ShardSummary, StoredShard,
+    SummaryPage,
 };
 
 use super::lag_counts::Lag;
@@ -18,8 +19,20 @@ const ANNOUNCE_INTERVAL: Duration = Duration::from_secs(5);
 /// The first interval is at least this for each shard of the node. Requests that were repeated
 /// faster than the peers answer them would keep the answers from ever catching up.
 const RESTART_INTERVAL_PER_SHARD: Duration = Duration::from_micros(50);
+/// A page of a summary with this many logs and digests takes long enough to build and read for the pages
+/// of all shards to form a queue. A repeated request would lengthen that queue by as much again.
+const LARGE_SUMMARY_LENGTH: usize = 128;
+/// So requests wait until no such page has arrived for the first time, and at most for the second.
+const SUMMARY_QUEUE_TIMEOUT: Duration = Duration::from_secs(2);
+const MAX_SUMMARY_DELAY: Duration = Duration::from_secs(30);
 
 impl Replica {
+    pub(super) fn record_summary(&mut self, summary: &ShardSummary, now: Duration) {
+        if summary.logs.len() + summary.digests.len() >= LARGE_SUMMARY_LENGTH {
+            self.last_large_summary = Some(now);
+        }
+    }
+
     /// Calls `update` on shard `id`, if this node is in it.
     pub(super) fn update_shard<T, Output: ReplicaOutput>(
         &mut self,
@@ -146,11 +159,18 @@ impl Replica {
     pub(super) fn tick_shards(&mut self, now: Duration, output: &mut impl ReplicaOutput) {
         let restart_interval =
             RESTART_INTERVAL.max(RESTART_INTERVAL_PER_SHARD * self.shards.len() as u32);
+        self.last_large_summary.take_if(|time| now >= *time + SUMMARY_QUEUE_TIMEOUT);
+        let delay = self.last_large_summary.map_or(Duration::ZERO, |_| MAX_SUMMARY_DELAY);
+        // A shard with no time for its poll has not sent its request yet.
+        let is_poll_due = |shard: &Shard| {
+            let is_repeated = !shard.is_probing() && !shard.next_poll.is_zero();
+            now >= shard.next_poll + if is_repeated { delay } else { Duration::ZERO }
+        };
         let is_due = |_: &Self, shard: &Shard| {
-            now >= shard.next_poll || shard.is_recovering() || shard.is_copying()
+            is_poll_due(shard) || shard.is_recovering() || shard.is_copying()
         };
         self.update_selected_shards(output, is_due, |shard, context| {
-            if now >= shard.next_poll {
+            if is_poll_due(shard) {
                 // The offset keeps the shards' announcements from coinciding.
                 let offset = ANNOUNCE_INTERVAL / 64 * (shard.id.0 % 16);
                 let is_waiting = shard.is_waiting_for_peers();

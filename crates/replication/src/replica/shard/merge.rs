@@ -198,7 +198,8 @@ impl Shard {
     }
 
     /// Starts to compare the logs that may differ from a peer's, or whose tails are undecided. Nothing on
-    /// disk says which logs the peers have seen. A log that is being copied joins once it is installed.
+    /// disk says which logs the peers have seen. A log that is being copied joins once it is installed,
+    /// unless two peers have the same one.
     fn add_changed_logs(
         &self,
         summaries: &Summaries,
@@ -206,6 +207,15 @@ impl Shard {
         Context { databases, ids, changed_logs, .. }: &mut Context<'_, impl ReplicaOutput>,
     ) {
         let leaves = Leaves::new(ids);
+        let count_best_copies = |id: DatabaseId| {
+            let is_best = |PeerSummary { summary, .. }: &&PeerSummary| {
+                let index = summary.logs.binary_search_by_key(&id, |log| log.database);
+                index.is_ok_and(|index| {
+                    best_logs.get(&id).is_some_and(|best| *best.1 == summary.logs[index])
+                })
+            };
+            summaries.values().filter(is_best).count()
+        };
         databases.update_range(ids.clone(), |database| {
             let (log, leaf) = (&database.log, leaves.get_leaf(database.id));
             let may_differ =
@@ -213,8 +223,12 @@ impl Shard {
             let is_changed = log.get_durable_index() < log.get_head().position.index
                 || best_logs.contains_key(&database.id)
                 || self.iter_peers().any(may_differ);
-            if is_changed && database.is_recovered() {
-                changed_logs.add(database);
+            match &mut database.catch_up {
+                Some(catch_up) if catch_up.required.is_some() => {
+                    catch_up.is_settled = count_best_copies(database.id) >= 2;
+                }
+                _ if is_changed => changed_logs.add(database),
+                _ => {}
             }
         });
     }

@@ -14,7 +14,7 @@ use pagegate_protocol::{DatabaseId, LeafSet, ListPage, NodeId, ShardSummary, Sum
 use super::Context;
 use crate::instrumentation::{Bug, count_branch, has_bug};
 
-/// A summary with every log that differs from this member's, in no order and possibly twice.
+/// A summary with every log that differs from this member's, in the order of their identifiers.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub(super) struct PeerSummary {
     pub summary: ShardSummary,
@@ -59,6 +59,9 @@ impl SummaryAssembler {
                     count_branch("restart: summary changed between its pages");
                     return AssemblyStep::RequestNextPage;
                 }
+                // A log of the first page is listed again with its leaf. Either version suffices.
+                logs.sort_by_key(|log| log.database);
+                logs.dedup_by_key(|log| log.database);
                 joined.summary.logs = logs;
                 let next = next.filter(|_| !has_bug(Bug::MergeFirstPageOnly));
                 (joined, next.map(|last| SummaryPage::Leaves(leaves, ListPage::After(last))))
