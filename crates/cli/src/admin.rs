@@ -10,9 +10,7 @@ use futures_util::future::join_all;
 use pagegate_controller::message::{ControllerStatus, OperatorRequest};
 use pagegate_controller::{CallError, call_controller};
 use pagegate_protocol::admin::{AdminReply, AdminRequest, Fault, NodeStatus, ShardCondition};
-use pagegate_protocol::{
-    ClusterMap, DatabaseId, NodeId, NodeInfo, PullRequest, Reply, Request, Role, ShardId,
-};
+use pagegate_protocol::{ClusterMap, DatabaseId, NodeId, NodeInfo, Reply, Request, Role, ShardId};
 use pagegate_transport::{ClusterConfig, Connector, RpcClient, fetch_status};
 
 use crate::cluster_status::{ClusterStatus, NodeAnswer};
@@ -223,7 +221,7 @@ impl AdminClient {
                 matches!(client.receive().await?, Reply::State { .. }),
                 "node {node} does not vote"
             );
-            let request = Request::Pull { database: id, token: 1, request: PullRequest::default() };
+            let request = Request::Pull { database: id, token: 1 };
             client.send(&request).await?;
             anyhow::Ok(client.receive().await?)
         };

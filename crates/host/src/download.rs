@@ -6,7 +6,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
 use pagegate_protocol::{
-    DatabaseName, LogState, NodeId, PullRequest, Reply, Request, Transfer, TransferAssembler,
+    DatabaseName, LogState, NodeId, Reply, Request, Transfer, TransferAssembler,
 };
 use pagegate_replication::database_copy::{DatabaseCopy, TransferError};
 use pagegate_replication::export::{HeadSearch, MAX_ABANDONMENT_DELAY, SearchStep};
@@ -180,8 +180,7 @@ impl Pull {
             .ok_or_else(|| io::Error::other("it was removed from the cluster"))?;
         let connection = timeout(silence_timeout, store.connector.connect(&node)).await?;
         let mut client = connection.map_err(io::Error::other)?;
-        let request =
-            Request::Pull { database: name.to_id(), token: 1, request: PullRequest::default() };
+        let request = Request::Pull { database: name.to_id(), token: 1 };
         timeout(silence_timeout, client.send(&request)).await??;
         Ok(Self { client, assembler: TransferAssembler::default(), silence_timeout })
     }

@@ -56,18 +56,6 @@ pub struct FetchedPage {
     pub bytes: Bytes,
 }
 
-/// Asks for what the requester lacks of a log. The default asks for a full copy.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub struct PullRequest {
-    pub head: Head,
-    /// The requester's log is durable up to here, so every log of a higher rank contains it.
-    pub durable_index: u64,
-    /// The index of the requester's stored pages, on which a snapshot would apply.
-    pub base_index: u64,
-    /// Whether no host waits for the copy, so that its parts are sent at the repair rate.
-    pub is_paced: bool,
-}
-
 /// What a member has of a database at the position that a peer named.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum DigestAnswer {
@@ -141,11 +129,10 @@ pub enum Request {
         /// The page has only the names that start with it, and so may be empty before the last.
         prefix: String,
     },
-    /// Answered by `Transfer` parts or `Unavailable`.
+    /// Asks for a whole log, for an export. Answered by `Transfer` parts or `Unavailable`.
     Pull {
         database: DatabaseId,
         token: u64,
-        request: PullRequest,
     },
     /// From a member that restarts or has left: asks for the incarnations that the replica knows.
     Probe {

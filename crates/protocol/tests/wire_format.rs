@@ -128,7 +128,6 @@ fn build_requests() -> Vec<Request> {
     ];
     let admin = admin.into_iter().chain(founding_requests.map(AdminRequest::Founding));
     let admin = admin.chain(faults.map(AdminRequest::InjectFault));
-    let request = PullRequest { head: HEAD, durable_index, base_index: 22, is_paced: true };
     let others = [
         Request::Sync { database, config_epoch, generation, sent_index: 23, durable_index },
         Request::Prepare {
@@ -149,7 +148,7 @@ fn build_requests() -> Vec<Request> {
             prefix: "room/".into(),
         },
         Request::DecideTail { database },
-        Request::Pull { database, token, request },
+        Request::Pull { database, token },
         Request::Copy { token, max_bytes: 46, is_paced: true, logs: vec![build_copy_request()] },
         Request::ListDue {
             token,

@@ -38,6 +38,7 @@ struct SentRequest {
 #[derive(Default)]
 struct Output {
     requests: Vec<SentRequest>,
+    announcement_count: usize,
     copy_limit_bytes: Option<u64>,
 }
 
@@ -49,6 +50,7 @@ impl ReplicaOutput for Output {
     fn send_reply(&mut self, _: ConnectionId, _: &Reply) {}
 
     fn send_request(&mut self, node: NodeId, request: &Request) {
+        self.announcement_count += usize::from(matches!(request, Request::Announce { .. }));
         if let Request::Copy { token, max_bytes, is_paced, logs } = request.clone() {
             let (max_bytes, next_page) = (max_bytes as usize, logs[0].first_page.unwrap_or(0));
             let is_open = true;
@@ -113,10 +115,17 @@ impl Receiver {
     }
 
     fn start_with(logs: &[LogSummary], stored: &[LogSummary], pages: BasePages) -> Self {
+        let mut receiver = Self::start_announced(stored, pages);
+        PEERS.into_iter().for_each(|peer| receiver.deliver_summary(peer, logs));
+        receiver.run_for(TICK_INTERVAL, None);
+        receiver
+    }
+
+    /// Returns the node while it waits for its peers' summaries.
+    fn start_announced(stored: &[LogSummary], pages: BasePages) -> Self {
         let build_node =
             |id| NodeInfo { id: NodeId(id), address: String::new(), zone: id.to_string() };
         let map = Arc::new(ClusterMap::build((0..3).map(build_node).collect(), 1).unwrap());
-        let slot = map.get_config(SHARD).find_slot(NodeId(0)).unwrap();
         let (mut replica, mut output) = (Replica::new(map, NodeId(0), NONCE), Output::default());
         replica.set_repair_rate(NonZeroU64::MAX);
         for log in stored {
@@ -126,38 +135,36 @@ impl Receiver {
             replica.restore_log(log.database, restored);
         }
         let (shard, token, now) = (SHARD, NONCE, Duration::ZERO);
-        let (mut incarnations, mut nonces) =
-            (Incarnations { config_epoch: 1, slots: [0; 4] }, [0; 4]);
+        let (incarnations, nonces) = (Incarnations { config_epoch: 1, slots: [0; 4] }, [0; 4]);
         PEERS.into_iter().for_each(|peer| replica.handle_link(peer, true, now, &mut output));
-        let (state, mut logs) = (MemberState::Intact, logs.to_vec());
-        logs.sort_by_key(|log| log.database);
+        let (state, is_complete, access_version) = (MemberState::Intact, true, 0);
         let answer = Reply::Probed {
             shard,
             token,
-            is_complete: true,
-            access_version: 0,
+            is_complete,
+            access_version,
             state,
             incarnations,
             nonces,
         };
+        PEERS
+            .into_iter()
+            .for_each(|peer| replica.handle_reply(peer, answer.clone(), now, &mut output));
+        Self { replica, output, now }
+    }
+
+    fn deliver_summary(&mut self, peer: NodeId, logs: &[LogSummary]) {
+        let slot = self.replica.get_map().get_config(SHARD).find_slot(NodeId(0)).unwrap();
+        let (mut incarnations, mut nonces) =
+            (Incarnations { config_epoch: 1, slots: [0; 4] }, [0; 4]);
         (incarnations.slots[slot], nonces[slot]) = (1, NONCE);
-        let summary = ShardSummary {
-            incarnations,
-            nonces,
-            state,
-            is_recovered: true,
-            logs,
-            digests: Vec::new(),
-        };
+        let (state, mut logs, digests) = (MemberState::Intact, logs.to_vec(), Vec::new());
+        logs.sort_by_key(|log| log.database);
+        let summary =
+            ShardSummary { incarnations, nonces, state, is_recovered: true, logs, digests };
         let page = Some(SummaryPage::Digests);
-        for reply in [answer, Reply::Summary { shard, token, summary, page, next: None }] {
-            for peer in PEERS {
-                replica.handle_reply(peer, reply.clone(), now, &mut output);
-            }
-        }
-        let mut receiver = Self { replica, output, now };
-        receiver.run_for(TICK_INTERVAL, None);
-        receiver
+        let reply = Reply::Summary { shard: SHARD, token: NONCE, summary, page, next: None };
+        self.replica.handle_reply(peer, reply, self.now, &mut self.output);
     }
 
     /// Ticks for `duration`. Each peer but `paused` replies to pings.
@@ -245,16 +252,16 @@ impl Receiver {
 
 #[test]
 fn copies_that_a_slow_source_serves_in_turn_are_requested_once() {
-    let logs: Vec<_> = (0..40).map(|number| build_summary(number, MIB)).collect();
+    let logs: Vec<_> = (0..32 * 256).map(|number| build_summary(number, 2048)).collect();
     let mut receiver = Receiver::start(&logs, &[]);
-    let request_count = receiver.output.requests.len();
-    assert_eq!(request_count, 8);
-    // A turn takes 32 s, and neighbouring requests are answered in either order.
-    for index in (0..120).map(|step| (step % request_count) ^ 2) {
+    receiver.run_for(TICK_INTERVAL, None);
+    assert_eq!(receiver.output.requests.len(), 32);
+    // A turn takes 32 s, and neighbouring requests of a source are answered in either order.
+    for index in (0..96).map(|step| (step % 32) ^ 2) {
         receiver.deliver_part(index);
-        receiver.run_for(SECOND * 2, None);
+        receiver.run_for(SECOND, None);
     }
-    assert_eq!(receiver.output.requests.len(), request_count);
+    assert_eq!(receiver.output.requests.len(), 32);
 }
 
 #[test]
@@ -501,6 +508,21 @@ fn a_log_stays_incomplete_until_each_peer_has_answered_that_it_has_nothing() {
         });
         assert!(is_complete, "{stalled_peers:?}");
     }
+}
+
+#[test]
+fn no_request_for_a_summary_is_repeated_while_large_pages_arrive() {
+    let logs: Vec<_> = (0..200).map(|number| build_summary(number, MIB)).collect();
+    let mut receiver = Receiver::start_announced(&[], BasePages::default());
+    receiver.run_for(TICK_INTERVAL, None);
+    receiver.output.announcement_count = 0;
+    for _ in 0..20 {
+        receiver.deliver_summary(PEERS[0], &logs);
+        receiver.run_for(SECOND, None);
+    }
+    assert_eq!(receiver.output.announcement_count, 0);
+    receiver.run_for(2 * SECOND, None);
+    assert!(receiver.output.announcement_count > 0, "a lost request is never repeated");
 }
 
 #[test]

@@ -4,7 +4,7 @@ use futures_util::{StreamExt, stream};
 use pagegate::Outcome;
 use pagegate_protocol::{
     DatabaseId, DatabaseName, Generation, ListPage, LogState, MAX_LISTED_LOG_COUNT, Position,
-    PullRequest, Record, RecordKind,
+    Record, RecordKind,
 };
 
 use super::*;
@@ -130,7 +130,7 @@ async fn send_requests_for(client: &mut RpcClient, database: DatabaseId, epoch: 
         matches!(&reply, Reply::State { state, .. } if **state == LogState::default()),
         "{reply:?}"
     );
-    let pull = Request::Pull { database, token, request: PullRequest::default() };
+    let pull = Request::Pull { database, token };
     let reply = call_node(client, &pull).await.unwrap();
     assert!(matches!(reply, Reply::Unavailable { .. }), "{reply:?}");
     let prepare = Request::Prepare {

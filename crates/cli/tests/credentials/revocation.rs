@@ -7,7 +7,7 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use pagegate::StopReason;
 use pagegate_protocol::access::AccessRefusal;
 use pagegate_protocol::admin::Fault;
-use pagegate_protocol::{DatabaseName, Generation, PullRequest};
+use pagegate_protocol::{DatabaseName, Generation};
 
 use super::*;
 use crate::support::ledger::{Ledger, expect_durable};
@@ -143,7 +143,7 @@ async fn a_node_with_an_old_or_empty_disk_serves_nothing_to_a_revoked_credential
     let (database, config_epoch, token) = ("room".parse::<DatabaseName>().unwrap().to_id(), 1, 1);
     let generation = Generation { epoch: 9, counter: 1, nonce: 1 };
     for request in [
-        Request::Pull { database, token, request: PullRequest::default() },
+        Request::Pull { database, token },
         Request::Query { database, config_epoch, token },
         Request::Prepare {
             database,

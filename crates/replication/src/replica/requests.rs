@@ -76,7 +76,7 @@ impl Replica {
                 self.list((namespace, shard), token, (page, &prefix))
                     .map(|r| output.send_reply(connection, &r)),
             ),
-            Request::Pull { database, token, .. } => {
+            Request::Pull { database, token } => {
                 (0, token, self.serve_pull(connection, database, token, output))
             }
             Request::Copy { token, max_bytes, is_paced, logs } => {

@@ -4,8 +4,7 @@
 use std::time::Duration;
 
 use pagegate_protocol::{
-    LogState, NodeId, Position, PullRequest, Reply, Request, ShardConfig, TransferAssembler, codec,
-    patch,
+    LogState, NodeId, Position, Reply, Request, ShardConfig, TransferAssembler, codec, patch,
 };
 use pagegate_replication::Votes;
 use pagegate_replication::client::OpenMode;
@@ -75,7 +74,7 @@ impl Simulation {
     fn start_pull(&mut self, host: usize, mut export: Export, node: usize, state: &LogState) {
         let (token, database) =
             (self.hosts[host].allocate_token(), self.names[export.database].to_id());
-        let request = Request::Pull { database, token, request: PullRequest::default() };
+        let request = Request::Pull { database, token };
         self.send_requests(Endpoint::Host(host), NodeId(node as u32), codec::encode(&request));
         export.copy.start_transfer(state);
         export.phase = Phase::Pulling(Box::default());

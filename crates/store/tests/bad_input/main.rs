@@ -112,7 +112,7 @@ fn delete_frees_the_pages_of_a_node_that_missed_the_declaration_of_durability() 
     for (index, durable_index) in [0, 0, record.get_position().index].into_iter().enumerate() {
         cluster.call_node(index, build_append(&name, record.clone(), durable_index));
     }
-    let request = Request::Pull { database: name.to_id(), token: 1, request: Default::default() };
+    let request = Request::Pull { database: name.to_id(), token: 1 };
     let copy_bytes = codec::encode(&cluster.call_node(2, request)).len();
     assert!(copy_bytes < 100, "the copy of a deleted database has {copy_bytes} bytes");
     (0..3).for_each(|_| cluster.run_checkpoints());

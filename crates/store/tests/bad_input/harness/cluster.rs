@@ -163,8 +163,10 @@ impl Cluster {
     /// Sends a host's `request` to node `index`, and returns the replies.
     pub fn call_node(&mut self, index: usize, mut request: Request) -> Vec<Reply> {
         self.host_replies.clear();
-        if pagegate_protocol::Grant::from_role(Role::Host).authorize_request(&mut request).is_ok() {
-            self.members[index].node.handle_request(HOST_CONNECTION, Role::Host, request, self.now);
+        let is_of_peer = matches!(request, Request::Copy { .. });
+        let role = if is_of_peer { Role::Node(NodeId((index as u32 + 1) % 3)) } else { Role::Host };
+        if pagegate_protocol::Grant::from_role(role).authorize_request(&mut request).is_ok() {
+            self.members[index].node.handle_request(HOST_CONNECTION, role, request, self.now);
         }
         self.run_until_idle();
         std::mem::take(&mut self.host_replies)

@@ -4,8 +4,8 @@ use std::time::Duration;
 
 use arbitrary::{Result, Unstructured};
 use pagegate_protocol::{
-    DatabaseName, Generation, Head, LeaseMode, ListPage, MAX_FILE_SIZE, PAGE_SIZE, PageSelection,
-    Position, PullRequest, Record, RecordKind, Request, ShardId, patch,
+    CopyRequest, DatabaseName, Generation, Head, LeaseMode, ListPage, MAX_FILE_SIZE, PAGE_SIZE,
+    PageSelection, Position, Record, RecordKind, Request, ShardId, patch,
 };
 
 use super::cluster::{Cluster, build_append, build_read};
@@ -126,10 +126,14 @@ fn generate_request(
         4 => {
             let head = *input.choose(&[head, Head::default()])?;
             let (durable_index, base_index) = (vary_number(input, 0)?, vary_number(input, 0)?);
-            Request::Pull {
-                database,
-                token,
-                request: PullRequest { head, durable_index, base_index, is_paced: false },
+            let (rank, position, since_index) = (head.get_rank(), head.position, durable_index);
+            let first_page = (base_index > 0).then(|| (base_index - 1) as u32);
+            let logs = vec![CopyRequest { database, rank, position, since_index, first_page }];
+            match head == Head::default() && base_index == 0 {
+                true => Request::Pull { database, token },
+                false => {
+                    Request::Copy { token, max_bytes: durable_index as u32, is_paced: false, logs }
+                }
             }
         }
         5 => build_read(name, head, PageSelection::Hot),
