@@ -65,6 +65,13 @@ All on a shared machine with steal, with the data and the archive in memory, and
 Steal differed more between the first two runs than any effect on the p99, so they show only the CPU. At one point in 2 s the pauses cover about 3% of the time, so
 that p99 is the delay of a commit that meets one: about 50 ms, or two round trips. At the default interval this is 0.1% of the commits.
 
+In a second run of the first load, without steal, the archive's threads took 1.4 s of the nodes' 40 s of CPU in one minute, and the p99 was 40.8 ms. A point had 303 MB, or
+84 bytes for each commit. On those objects `lz4` saved 28% and `zstd -1` 34%. Blocks use LZ4, which needs no C library. The figures above are from before that.
+With `many-databases.toml` at 1,200 databases, a point took about 1 ms of CPU for each.
+
+A directory on the nodes' own disk competes with their WAL. Parts of 1 MiB instead of 8 were tried with a bare probe of `fdatasync` beside 60 MB/s of such writes. Its p99
+was 7.7 to 20.1 ms against 6.9 to 12.3, and 6.8 to 12.9 without any, so the disk's other users decided, and the size stayed.
+
 ## Erasure on the nodes
 
 Compaction keeps superseded bytes where removing them frees little: under a small layer, in a segment that is half live, and in a WAL segment that an idle
@@ -77,5 +84,5 @@ node some sleeping database has always just woken, so such a pass might never en
 
 ## Not built
 
-- Compression, and a check of the snapshots that no merge rereads.
+- A check of the snapshots that no merge rereads.
 - A database is the unit of progress. One that takes longer than ten minutes to upload is never archived.

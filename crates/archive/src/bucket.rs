@@ -18,6 +18,9 @@ use crate::{ArchiveError, ArchiveUrl};
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(30);
 /// The object that the leader rewrites before each point. It is the only one that changes.
 const PROBE_KEY: &str = "probe";
+/// The reason of an error of [`Archive::check_probe`].
+pub const UNSHARED_ARCHIVE: &str = "this node does not see what the leader wrote there; all nodes \
+                                    need the same bucket or a shared directory";
 /// A read is repeated in case the damage happened on its way.
 const READ_ATTEMPT_COUNT: usize = 3;
 /// A directory leaves this fraction of its file system free, up to the second.
@@ -134,9 +137,7 @@ impl Archive {
             Some(bytes) if bytes == format!("{token:016x}\n") => Ok(()),
             _ => Err(ArchiveError::Unavailable {
                 url: self.url.to_string(),
-                reason: "this node does not see what the leader wrote there; all nodes need the \
-                         same bucket or a shared directory"
-                    .to_owned(),
+                reason: UNSHARED_ARCHIVE.to_owned(),
             }),
         }
     }

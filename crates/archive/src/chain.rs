@@ -171,7 +171,11 @@ impl Chain {
         let mut reads = Vec::new();
         for &(layer, delta) in deltas {
             for (_, extent) in delta.blocks.iter().filter(|block| block.0 == window) {
-                reads.push(self.read_block(database, (layer, delta), *extent, is_scan));
+                reads.push(async move {
+                    let block = self.read_block(database, (layer, delta), *extent, is_scan).await?;
+                    let list = lz4_flex::block::decompress_size_prepended(&block).map(Bytes::from);
+                    list.map_err(|_| self.report_damage(database, "block cannot be decompressed"))
+                });
             }
         }
         stream::iter(reads).buffered(READ_CONCURRENCY)

@@ -99,7 +99,7 @@ pub struct Delta {
     pub version: Version,
     /// Present if the blocks are in this writer's snapshot of the database, and not in the layer.
     pub(crate) snapshot: Option<WriterId>,
-    /// Patch lists, each with the index of the window that has all its pages, in ascending order.
+    /// Compressed patch lists, each with the index of the window that has all its pages, in ascending order.
     pub(crate) blocks: Vec<(u32, Extent)>,
 }
 

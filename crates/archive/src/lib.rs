@@ -27,7 +27,7 @@ mod reader;
 mod retention;
 mod writer;
 
-pub use bucket::Archive;
+pub use bucket::{Archive, UNSHARED_ARCHIVE};
 pub use chain::Chain;
 pub use error::ArchiveError;
 pub use layer::{Delta, Entry, LayerReference, Version, WriterId, compute_digest};

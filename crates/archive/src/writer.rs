@@ -73,7 +73,8 @@ impl<'a> DeltaWriter<'a> {
             let patches = patches.take_while(|it| it.page_index / WINDOW_PAGE_COUNT == window);
             let block;
             (block, list) = list.split_at(patches.map(|patch| patch.encoded.len()).sum());
-            self.blocks.push((window, self.parts.append(block).await?));
+            let block = lz4_flex::block::compress_prepend_size(block);
+            self.blocks.push((window, self.parts.append(&block).await?));
         }
         Ok(())
     }

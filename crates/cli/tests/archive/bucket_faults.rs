@@ -4,6 +4,7 @@ use std::fs;
 use std::process::Stdio;
 
 use pagegate_archive::{Archive, ArchiveError, PointId, PointSelector, Requirement};
+use pagegate_cli::local_cluster::to_node_id;
 use tempfile::TempDir;
 use tokio::io::{AsyncBufReadExt, BufReader};
 
@@ -159,4 +160,25 @@ async fn directories_that_the_nodes_do_not_share_give_no_consistent_point() {
     cluster.start_node(1).unwrap();
     cluster.wait_until_ready().await.unwrap();
     cluster.build_command(&["history", "create-point"]).expect_failure("shared directory").await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn other_members_archive_the_shards_of_a_node_that_cannot_reach_the_bucket() {
+    let (mut cluster, archive) = start_cluster(|options| options.node_count = 4).await;
+    let mut ledger = Ledger::create(&cluster.connect_host().await, "room").await;
+    // A node that is no voter never leads.
+    let leader = cluster.get_admin().get_archive_status().await.unwrap().0;
+    let status = cluster.get_admin().get_controller_status(leader).await.unwrap();
+    let voters = status.leader.unwrap().voters;
+    let index = (0..4).find(|index| !voters.contains(&to_node_id(*index))).unwrap();
+    let path = cluster.get_node_config_path(index);
+    let text =
+        fs::read_to_string(&path).unwrap().replace("\"archive\"", "\"cluster.toml/archive\"");
+    fs::write(&path, text).unwrap();
+    cluster.kill_node(index).unwrap();
+    cluster.start_node(index).unwrap();
+    cluster.wait_until_ready().await.unwrap();
+    ledger.commit_durably(3).await;
+    assert_ledger(&create_point(&cluster, &archive).await, "room", 3).await;
+    assert!(archive.list_points().await.unwrap().iter().any(|it| !it.summary.is_consistent));
 }

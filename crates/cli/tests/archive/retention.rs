@@ -11,7 +11,8 @@ use crate::support::ledger::Ledger;
 use crate::support::{TestCluster, wait_until};
 use crate::{create_point, get_directory, list_files, start_cluster};
 
-const SECRETS: [&str; 2] = ["secret-of-a-deleted-database", "secret-of-a-deleted-row"];
+/// They repeat nothing, so compression leaves them as they are.
+const SECRETS: [&str; 2] = ["q7Zk2mXv9RbT4wLp", "H3nYc8GdU1sFj6Ke"];
 
 /// Takes a point `hour_count` hours later, and waits for its merge into `tier`.
 async fn advance_clock(cluster: &TestCluster, archive: &Archive, hour_count: u64, tier: Tier) {

@@ -10,6 +10,7 @@ use std::time::{Duration, Instant, SystemTime};
 use futures_util::future::join_all;
 use pagegate_archive::{
     Coverage, Manifest, PointId, PointSummary, ShardManifest, StoredManifest, Tier,
+    UNSHARED_ARCHIVE,
 };
 use pagegate_protocol::{NodeId, ShardId};
 use parking_lot::Mutex;
@@ -22,6 +23,7 @@ use super::message::{
 };
 use super::options::ArchiveOptions;
 use super::pause::{Pause, pause_nodes};
+use super::service::CallError;
 use crate::server::Server;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
@@ -29,8 +31,11 @@ const POLL_INTERVAL: Duration = Duration::from_millis(100);
 const MIN_RETRY_DELAY: Duration = Duration::from_secs(1);
 /// An archiver ends by itself soon after its time budget, unless one large database meets a slow bucket.
 const ASSIGNMENT_TIMEOUT: Duration = Duration::from_secs(600);
+/// A node that has failed an assignment, as without a route to the bucket, gets none for this long if
+/// another member can take it.
+const AVOIDANCE_DURATION: Duration = Duration::from_mins(10);
 /// An archiver gets three quarters of the interval, within these limits. The work for a periodic point
-/// is spread over half of that.
+/// is spread over two thirds of that.
 const MIN_TIME_BUDGET: Duration = Duration::from_secs(5);
 const MAX_TIME_BUDGET: Duration = Duration::from_secs(45);
 
@@ -133,14 +138,24 @@ async fn take_point(
     let mut shards = build_parent_shards(&pause, parent.as_ref(), &damaged_shards.lock());
     let parent = parent.map(|parent| parent.summary);
     let budget = (options.interval * 3 / 4).clamp(MIN_TIME_BUDGET, MAX_TIME_BUDGET);
-    let duration = if is_urgent { Duration::ZERO } else { budget.min(options.interval) / 2 };
-    let calls = assign_shards(&pause, &shards).into_iter().map(|(node, shards)| async move {
+    let duration = if is_urgent { Duration::ZERO } else { budget.min(options.interval) * 2 / 3 };
+    let assignments = {
+        let mut failed_archivers = server.archive.failed_archivers.lock();
+        failed_archivers.retain(|_, time| time.elapsed() < AVOIDANCE_DURATION);
+        assign_shards(&pause, &shards, |node| failed_archivers.contains_key(node))
+    };
+    let calls = assignments.into_iter().map(|(node, shards)| async move {
         let ids: Vec<_> = shards.iter().map(|assigned| assigned.shard).collect();
         let message =
             Message::Archive(Assignment { point, probe_token, parent, duration, budget, shards });
         let results = match server.call_while_responsive(node, message, ASSIGNMENT_TIMEOUT).await {
             Ok(Response::Archived(results)) if results.len() == ids.len() => Ok(results),
             Ok(_) => Err(UNEXPECTED_RESPONSE.to_owned()),
+            // Directories that are not shared must stay an error, or the leader's would get everything.
+            Err(CallError::Refused(reason)) if !reason.ends_with(UNSHARED_ARCHIVE) => {
+                server.archive.failed_archivers.lock().insert(node, Instant::now());
+                Err(reason)
+            }
             Err(error) => Err(error.to_string()),
         };
         let results = results.unwrap_or_else(|reason| vec![ShardResult::Failed(reason); ids.len()]);
@@ -211,13 +226,18 @@ fn build_parent_shards(
 
 /// Gives each shard to a member that has answered the pause: the same one each time if possible,
 /// because that one knows the chain. The shards that are behind come first.
-fn assign_shards(pause: &Pause, parents: &[ShardManifest]) -> BTreeMap<NodeId, Vec<AssignedShard>> {
+fn assign_shards(
+    pause: &Pause,
+    parents: &[ShardManifest],
+    has_failed: impl Fn(&NodeId) -> bool,
+) -> BTreeMap<NodeId, Vec<AssignedShard>> {
     let mut assignments = BTreeMap::<_, Vec<_>>::new();
     for (shard, parent) in pause.map.iter_shards().zip(parents) {
         let (config, members) =
             (*pause.map.get_config(shard), pause.round.get_members(shard).to_vec());
         let mut candidates = config.members;
         candidates.rotate_left(shard.0 as usize % config.members.len());
+        candidates.sort_by_key(&has_failed);
         let has_answered = |node: &NodeId| members.iter().any(|member| member.node == *node);
         let Some(node) = candidates.into_iter().find(has_answered) else { continue };
         let last_point = parent.layers.last().map(|layer| layer.point);

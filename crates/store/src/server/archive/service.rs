@@ -67,6 +67,8 @@ pub(in crate::server) struct ArchiveService {
     /// The operators that wait for the leader's next point.
     pub(super) point_requests: Mutex<Vec<oneshot::Sender<Result<PointResult, String>>>>,
     pub(super) point_request: Notify,
+    /// On the leader, the nodes that have failed a whole assignment, and when.
+    pub(super) failed_archivers: Mutex<HashMap<NodeId, Instant>>,
     pub(super) report: Mutex<LeaderReport>,
 }
 
@@ -104,6 +106,7 @@ impl ArchiveService {
             erasure_overrun_s: AtomicU64::new(0),
             point_requests: Mutex::default(),
             point_request: Notify::new(),
+            failed_archivers: Mutex::default(),
             report: Mutex::default(),
         }
     }
