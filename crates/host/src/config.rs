@@ -35,7 +35,8 @@ pub struct HostConfig {
     /// when the database has no other backlog. Default: 16.
     pub database_backlog_mib: usize,
     /// The bytes of unflushed commits and send queues of all databases. One eighth is reserved for
-    /// databases with little backlog and for short queues. Default: 1024.
+    /// databases with little backlog and for short queues. Default: 1024, or an eighth of the
+    /// memory of the process's cgroup or of the machine if that is less.
     pub host_backlog_mib: usize,
     /// What a commit does at either limit. Default: `"wait"`.
     pub backlog_policy: BacklogPolicy,
@@ -43,7 +44,7 @@ pub struct HostConfig {
     /// second, its new calls fail with [`Error::Refused`]. Default: `"100ms"`.
     #[serde(with = "humantime_serde")]
     pub max_queue_delay: Duration,
-    /// The memory for cached pages of all databases. Default: 1024.
+    /// The memory for cached pages of all databases. Default: as for `host_backlog_mib`.
     pub page_cache_mib: usize,
     /// SQLite's own page cache, for each database that is in use. Default: 256.
     pub sqlite_cache_kib: usize,
@@ -88,18 +89,25 @@ pub struct HostConfig {
     pub metrics_listen: Option<std::net::SocketAddr>,
 }
 
+/// The backlog and the page cache together get a quarter of the memory. SQLite, the commits that wait
+/// for the backlog and the application need the rest.
+fn compute_default_share_mib(memory_limit_bytes: u64) -> usize {
+    ((memory_limit_bytes >> 20) / 8).clamp(1, 1024) as usize
+}
+
 /// The default limits, without a cluster. Use [`HostConfig::from_file`] to connect.
 impl Default for HostConfig {
     fn default() -> Self {
         let client = ClientOptions::default();
         let core_count = std::thread::available_parallelism().map_or(1, usize::from);
+        let share_mib = compute_default_share_mib(pagegate_metrics::read_memory_limit_bytes());
         Self {
             cluster: None,
             database_backlog_mib: 16,
-            host_backlog_mib: 1024,
+            host_backlog_mib: share_mib,
             backlog_policy: BacklogPolicy::Wait,
             max_queue_delay: Duration::from_millis(100),
-            page_cache_mib: 1024,
+            page_cache_mib: share_mib,
             sqlite_cache_kib: 256,
             cache_directory: None,
             local_file_limit_mib: 128 << 10,
@@ -206,4 +214,10 @@ impl HostConfig {
         }
         Ok(())
     }
+}
+
+#[test]
+fn the_default_limits_follow_the_memory_up_to_one_gib() {
+    let shares_mib = [0, 512 << 20, 8 << 30, u64::MAX].map(compute_default_share_mib);
+    assert_eq!(shares_mib, [1, 64, 1024, 1024]);
 }

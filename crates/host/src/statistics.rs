@@ -111,6 +111,12 @@ impl Host {
             ("backlog_bytes", "Unflushed commits and send queues", statistics.backlog_bytes),
             ("backlog_limit_bytes", "host_backlog_mib", config.host_backlog_mib << 20),
             ("page_cache_bytes", "Pages in memory", statistics.cached_bytes),
+            ("page_cache_limit_bytes", "page_cache_mib", config.page_cache_mib << 20),
+            (
+                "anonymous_memory_bytes",
+                "The resident memory of the process that no file backs",
+                pagegate_metrics::read_anonymous_memory_bytes() as usize,
+            ),
             ("local_file_bytes", "Pages in local files", statistics.local_file_bytes),
             ("open_databases", "Generations that are not closed", statistics.open_database_count),
         ] {
