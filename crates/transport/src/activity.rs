@@ -34,7 +34,7 @@ pub(crate) struct Activity {
     pub congestion_interval_us: AtomicU32,
     /// When output became unanswered, and how long the answers have taken.
     answers: Mutex<(Option<Instant>, RoundTrip)>,
-    /// The socket of a client, while it is open.
+    /// The socket, while it is open.
     pub descriptor: Mutex<Option<RawFd>>,
     /// Whether the last read found the socket empty, so that no buffer above it has a whole frame.
     pub is_drained: AtomicBool,

@@ -24,7 +24,7 @@ use crate::identity::{Identity, format_dns_name};
 use crate::path_probe::PathProbes;
 use crate::reload::ReloadingConfig;
 use crate::resolve::Resolver;
-use crate::socket::{Socket, configure_socket};
+use crate::socket::{Socket, SocketHandle, configure_socket};
 use crate::tls::{build_client_config, build_server_config};
 use crate::{FrameReader, FrameWriter, defer_log};
 
@@ -164,6 +164,10 @@ impl Connection {
     /// Returns the cluster id that the peer had at the handshake.
     pub fn get_peer_cluster_id(&self) -> Option<ClusterId> {
         self.reader.greetings.as_ref().and_then(|greetings| greetings.peer_id)
+    }
+
+    pub fn get_socket_handle(&self) -> SocketHandle {
+        SocketHandle(self.reader.activity.clone())
     }
 
     /// Returns the two directions. The socket closes when both are dropped.
@@ -376,6 +380,7 @@ impl Acceptor {
             if let Some(runtime) = host_runtime.filter(|_| role == Role::Host) {
                 stream.get_mut().0.get_mut().move_to_runtime(runtime)?;
             }
+            stream.get_ref().0.get_ref().publish_descriptor();
             let mut connection = Connection::new(stream.into(), address)?;
             connection.reader.frame_rate = Some(self.frame_rate.clone());
             connection.writer.advertised_rate =

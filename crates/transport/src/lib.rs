@@ -46,6 +46,6 @@ pub use log_queue::{DEFERRED_LOGS, LogQueue, defer_log};
 pub use rpc::RpcClient;
 pub use runtime::build_runtime;
 pub use send_queue::SendQueue;
-pub use socket::get_wire_bytes;
+pub use socket::{SocketHandle, get_wire_bytes};
 pub use status::{fetch_status, fetch_statuses, request_confirmed_status};
 pub use timer::PreciseTimer;

@@ -1,7 +1,7 @@
 //! The TCP socket under TLS: its options, its read buffer and the wire byte counter.
 
 use std::io::{self, IoSlice};
-use std::os::fd::{AsFd, AsRawFd};
+use std::os::fd::{AsFd, AsRawFd, BorrowedFd};
 use std::pin::Pin;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
@@ -43,13 +43,26 @@ pub(crate) fn configure_socket(stream: TcpStream) -> io::Result<Socket> {
     sockopt::set_tcp_keepidle(&stream, KEEPALIVE_IDLE)?;
     sockopt::set_tcp_keepintvl(&stream, KEEPALIVE_INTERVAL)?;
     sockopt::set_tcp_user_timeout(&stream, USER_TIMEOUT_MS)?;
-    // The others restart from a window of 14 kB after an idle 200 ms, which triples the round trips of
-    // an open. A system that does not permit BBR keeps its default; see `journal/host-resources.md`.
-    let _ = sockopt::set_tcp_congestion(&stream, "bbr");
     Ok(BufReader::with_capacity(
         READ_BUFFER_BYTES,
         CountedStream { stream, activity: Arc::default(), congestion: None },
     ))
+}
+
+/// Changes the options of a connection's socket while another task uses it.
+pub struct SocketHandle(pub(crate) Arc<Activity>);
+
+impl SocketHandle {
+    /// Selects BBR, unless the system does not permit it. The other algorithms restart from a window of
+    /// 14 kB after an idle 200 ms, which doubles the time of an open. BBR's pauses to measure the round trip
+    /// would be in the tail of commits, so it is only for pages; see `journal/host-resources.md`.
+    pub fn keep_window_after_idle(&self) {
+        if let Some(descriptor) = &*self.0.descriptor.lock() {
+            // SAFETY: the socket takes this lock and removes the descriptor before it closes.
+            let socket = unsafe { BorrowedFd::borrow_raw(*descriptor) };
+            let _ = sockopt::set_tcp_congestion(socket, "bbr");
+        }
+    }
 }
 
 /// A stream that adds its traffic to [`get_wire_bytes`] and to its activity.
@@ -71,6 +84,11 @@ impl CountedStream {
     /// Starts the measurements that only a client needs.
     pub fn mark_as_client(&mut self) {
         self.congestion = Some(CongestionSampler::default());
+        self.publish_descriptor();
+    }
+
+    /// Call it once the socket is on its runtime.
+    pub fn publish_descriptor(&self) {
         *self.activity.descriptor.lock() = Some(self.stream.as_raw_fd());
     }
 

@@ -104,7 +104,7 @@ async fn serve_connection(
         acceptor.accept_client(stream, &commit_runtime, || server.clients.get_table()).await?;
     let role = client.identity.get_role();
     server.monitor.accepted_count.fetch_add(1, Relaxed);
-    let bulk_request = Arc::new(Notify::new());
+    let (bulk_request, socket) = (Arc::new(Notify::new()), connection.get_socket_handle());
     let mut exchange =
         Box::pin(exchange_frames(server.clone(), id, client, connection, bulk_request.clone()));
     if role == Role::Host {
@@ -121,6 +121,7 @@ async fn serve_connection(
             Ok(result) => return result,
             Err(exchange) => exchange,
         };
+        socket.keep_window_after_idle();
     }
     drop(commit_runtime);
     exchange.await
