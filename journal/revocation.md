@@ -42,3 +42,20 @@ round, beside its disk fault. It probes each key before its revocation too, and 
 - `cluster restore` takes the newest map of the copies, so it undoes later revocations.
 - A record that one replica accepted before the revocation can reach the others after it, by catch-up.
 - The keys of nodes and operators cannot be revoked.
+
+## Measured
+
+The manual's procedure, typed as written, beside `fleet-small.toml` on two hosts at 960 commits/s and 15 to 25 ms of latency (one run, on a busy machine): `revoke` took 0.28 s,
+no commit failed, every database verified, and the p99 of the worst second was 104 ms against 29 ms overall. That is the cost of reconnecting to all three nodes at once.
+
+A build whose nodes close no connection fails the chaos run: "node 0 serves an open connection of the revoked credential host".
+
+`measure_node` at 400,000 appends/s, alternately with and without authorization, the audit check and the wait for a revocation:
+
+| Build | Node CPU for each append, us | The same under `perf` | Samples in the connection's task, which also decodes |
+|---|---|---|---|
+| With | 2.79, 1.92, 2.63, 1.61 | 2.79, 2.31, 2.57 | 4.0%, 0.9%, 1.1% |
+| Without | 1.81, 1.85, 1.76, 2.06 | 2.46, 2.52, 2.34 | 0.6%, 1.0%, 2.4% |
+
+Other work kept the machine at a load of over 100, and equal builds differ by 70%, so the totals cannot show a small cost, and the median is higher with the check. The profile bounds
+it better: all of that task has 1 to 4% of the commit threads' samples. A quiet machine has yet to repeat this.

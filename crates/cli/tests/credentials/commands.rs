@@ -122,6 +122,9 @@ async fn each_delete_and_credential_change_is_one_log_line_that_names_the_creden
         .execute_batch("CREATE TABLE t (x)")
         .unwrap();
     host.import(&file, "room").await.unwrap();
+    build_command(&path, &["import", format_path(&file), "room", "--replace"])
+        .expect_success()
+        .await;
     cluster.build_command(&["delete", "room", "--namespace", "a"]).expect_success().await;
     for _ in 0..2 {
         cluster.build_command(&["credential", "revoke", "a-hosts"]).expect_success().await;
@@ -145,8 +148,9 @@ async fn each_delete_and_credential_change_is_one_log_line_that_names_the_creden
     let count_lines = |event: &str| events.iter().flatten().filter(|it| *it == event).count();
     let changes = ["create-credential admin a a-hosts", "revoke-credential admin a a-hosts"];
     assert_eq!(changes.map(count_lines), [1, 1], "{events:?}");
-    // Each replica that receives a delete logs it.
-    let deletes = ["delete a-hosts a room", "delete admin a room"].map(count_lines);
+    // Each replica that receives a delete or a replacement logs it.
+    let deletes =
+        ["delete a-hosts a room", "replace a-hosts a room", "delete admin a room"].map(count_lines);
     assert!(deletes.iter().all(|count| (2..=3).contains(count)), "{events:?}");
     assert_eq!(events.iter().flatten().count(), 2 + deletes.iter().sum::<usize>(), "{events:?}");
 }

@@ -1,6 +1,7 @@
 //! Namespaces, read-only credentials and revocation, against real storage processes.
 
 mod commands;
+mod history;
 mod namespaces;
 mod requests;
 mod revocation;
