@@ -12,7 +12,7 @@ Each figure is one run of release builds on a busy machine, before and after the
 
 A trim locks each arena of glibc, so a timer would put its pauses into the tail of a steady load. A halving cannot occur under one.
 
-Heartbeats would not keep TCP's window: the same kernel setting also shrinks a window that the application does not use. The first version selected BBR for every socket, and the 131 ms are of that version. A review objected that BBR
+Heartbeats would not keep TCP's window: the same kernel setting also shrinks a window that the application does not use. The first version selected BBR for every socket, with the same 131 ms. A review objected that BBR
 cuts its window to four segments for 200 ms in every 10 s, which could be inside the p99 of commits on a real link. That was not measured, so commits and peers keep the
 system's algorithm. Where a process may not select BBR, the call fails; `net.ipv4.tcp_slow_start_after_idle = 0` helps in both cases.
 
