@@ -50,12 +50,13 @@ no commit failed, every database verified, and the p99 of the worst second was 1
 
 A build whose nodes close no connection fails the chaos run: "node 0 serves an open connection of the revoked credential host".
 
-`measure_node` at 400,000 appends/s, alternately with and without authorization, the audit check and the wait for a revocation:
+`measure_node` at 400,000 appends/s, alternately with and without authorization, the audit check and the wait for a revocation. Node CPU for each append, in us:
 
-| Build | Node CPU for each append, us | The same under `perf` | Samples in the connection's task, which also decodes |
-|---|---|---|---|
-| With | 2.79, 1.92, 2.63, 1.61 | 2.79, 2.31, 2.57 | 4.0%, 0.9%, 1.1% |
-| Without | 1.81, 1.85, 1.76, 2.06 | 2.46, 2.52, 2.34 | 0.6%, 1.0%, 2.4% |
+| Load of the machine | With | Without |
+|---|---|---|
+| Over 100 | 2.79, 1.92, 2.63, 1.61 | 1.81, 1.85, 1.76, 2.06 |
+| Over 100, under `perf` | 2.79, 2.31, 2.57 | 2.46, 2.52, 2.34 |
+| 25 to 60 | 1.70, 1.55, 1.80, 2.12, 2.27, 2.33 | 1.85, 1.59, 2.01, 2.25, 1.95, 2.06 |
 
-Other work kept the machine at a load of over 100, and equal builds differ by 70%, so the totals cannot show a small cost, and the median is higher with the check. The profile bounds
-it better: all of that task has 1 to 4% of the commit threads' samples. A quiet machine has yet to repeat this.
+The first series suggested a cost. The last has medians of 1.96 and 1.98, and equal builds differ by 50%. In the profiles the connection's whole task, which also
+decodes, has 0.9 to 4.0% of the commit threads' samples with the check, and 0.6 to 2.4% without.
