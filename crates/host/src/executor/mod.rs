@@ -58,10 +58,11 @@ impl Executor {
         lanes::admit_successor()
     }
 
-    /// As [`Self::submit`], for a task that uses the same memory as the one that this thread runs. If
-    /// it was admitted it runs next, so a host that has fallen behind needs less CPU for each task.
+    /// As [`Self::submit`], for a successor that has been admitted. It runs next on this thread, so a host
+    /// that has fallen behind needs less CPU for each task. If the thread loses its lane the task gets
+    /// priority, because it may hold a shared connection.
     pub fn submit_successor(&self, task: Arc<dyn Task>, affinity: usize, working_set: WorkingSet) {
-        let task = QueuedTask { task, working_set, priority: Priority::Normal };
+        let task = QueuedTask { task, working_set, priority: Priority::High };
         self.0.submit_successor(task, affinity);
     }
 

@@ -86,8 +86,10 @@ impl Task for RepeatedTask {
     fn run(self: Arc<Self>) {
         std::thread::sleep(self.sleep_duration);
         if !self.is_stopped.load(Relaxed) {
-            self.executor.admit_successor();
-            self.executor.submit_successor(self.clone(), 0, Default::default());
+            match self.executor.admit_successor() {
+                true => self.executor.submit_successor(self.clone(), 0, Default::default()),
+                false => self.executor.submit(self.clone(), 0, Default::default()),
+            }
         }
     }
 }
