@@ -2,12 +2,14 @@
 
 use std::fs;
 
+use futures_util::{StreamExt, stream};
 use pagegate_archive::{PointSelector, Requirement};
-use pagegate_protocol::DatabaseName;
+use pagegate_protocol::{DatabaseName, ShardId};
 
 use crate::points::assert_ledger;
 use crate::support::ledger::Ledger;
 use crate::support::{TestCluster, wait_until};
+use crate::{create_point, start_cluster};
 
 const ARCHIVE_TABLE: &str =
     "[archive]\nurl = \"archive\"\ninterval = \"1s\"\nwrite_mib_per_s = 1\n";
@@ -55,4 +57,22 @@ async fn a_shard_that_is_far_behind_catches_up_in_steps_while_the_other_has_poin
     let (selector, ids) = (PointSelector::Id(first.id), [get_id(&large_names[0])]);
     let error = archive.find_point(&selector, Requirement::Databases(&ids)).await.err().unwrap();
     assert!(error.to_string().contains("has a gap"), "{error}");
+}
+
+/// A member lists at most 2,048 logs under one lock, and 16,384 in one reply.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_point_has_every_database_of_a_shard_whose_listing_takes_several_replies() {
+    const DATABASE_COUNT: usize = 19_000;
+    let (cluster, archive) = start_cluster(|options| options.shard_count = 1).await;
+    let host = &cluster.connect_host().await;
+    let create = async |index| {
+        host.open_or_create(&format!("room/{index}")).await.unwrap().close().await.unwrap();
+    };
+    stream::iter(0..DATABASE_COUNT).for_each_concurrent(256, create).await;
+    let databases = create_point(&cluster, &archive).await.list_databases(ShardId(0)).await;
+    assert_eq!(databases.unwrap().len(), DATABASE_COUNT);
+
+    cluster.build_command(&["delete", "room/7"]).expect_success().await;
+    let databases = create_point(&cluster, &archive).await.list_databases(ShardId(0)).await;
+    assert_eq!(databases.unwrap().len(), DATABASE_COUNT - 1);
 }

@@ -8,7 +8,7 @@ use pagegate_protocol::admin::Fault;
 
 use crate::points::{Ring, assert_ledger, read_ledger};
 use crate::support::ledger::Ledger;
-use crate::support::{TestCluster, UNTIL_CLEARED};
+use crate::support::{TestCluster, UNTIL_CLEARED, wait_until};
 use crate::{create_point, start_cluster};
 
 /// Takes a point, which must have each ticket from before the request and no commit from after it.
@@ -120,4 +120,29 @@ async fn a_shard_without_a_quorum_leaves_the_others_their_history() {
     }
     assert_eq!(find_latest(Requirement::Consistent).await.unwrap().get_summary().id, consistent_id);
     assert!(cluster.build_command(&["history"]).expect_success().await.contains("not consistent"));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn after_an_accepted_loss_new_points_follow_the_cluster_and_old_ones_keep_the_lost_commits() {
+    let (mut cluster, archive) = start_cluster(|_| {}).await;
+    let host = cluster.connect_host().await;
+    let mut ledger = Ledger::create(&host, "room").await;
+    ledger.commit_durably(3).await;
+    cluster.kill_node(2).unwrap();
+    ledger.commit_durably(20).await;
+    let before = create_point(&cluster, &archive).await;
+    drop((ledger, host));
+    for index in [0, 1] {
+        cluster.kill_node(index).unwrap();
+        std::fs::remove_dir_all(cluster.get_node_directory(index)).unwrap();
+    }
+    (0..3).for_each(|index| cluster.start_node(index).unwrap());
+    let has_loss = async || cluster.get_admin().get_cluster_status().await.has_unaccepted_loss();
+    wait_until("the loss is reported", has_loss).await;
+    cluster.build_command(&["cluster", "accept-loss"]).expect_success().await;
+    cluster.wait_until_ready().await.unwrap();
+
+    // Node 2 may have missed any of the first commits too.
+    read_ledger(&create_point(&cluster, &archive).await, "room", 0..=3).await.unwrap();
+    assert_ledger(&before, "room", 23).await;
 }
