@@ -1,4 +1,4 @@
-//! Rooms that pay each other through an outbox, and the audit of their gold in exported files.
+//! Rooms that pay each other with messages, and the audit of their gold in exported files.
 
 use std::collections::BTreeMap;
 use std::path::Path;
@@ -8,15 +8,18 @@ use std::time::Duration;
 
 use anyhow::Result;
 use pagegate::rusqlite::Connection;
-use pagegate::{Database, Host};
+use pagegate::{Database, Host, Message, Transaction};
 use parking_lot::Mutex;
 use tokio::task::JoinSet;
 
 use crate::support::wait_until;
 
-#[path = "../../../../examples/rust-actor/src/transfer/outbox.rs"]
-#[allow(dead_code, reason = "the audit reads the gold from files")]
-mod outbox;
+const INITIAL_GOLD: i64 = 1_000_000;
+
+/// `credit` is for the audit. The delivery does not depend on it.
+const SCHEMA: &str = "
+    CREATE TABLE IF NOT EXISTS account (id INTEGER PRIMARY KEY, gold INTEGER CHECK (gold >= 0));
+    CREATE TABLE IF NOT EXISTS credit (payload TEXT);";
 
 pub const ROOM_COUNT: usize = 12;
 
@@ -38,7 +41,11 @@ impl Market {
         let mut rooms = Vec::new();
         for index in 0..ROOM_COUNT {
             let room = host.open_or_create(&format_name(index)).await.unwrap();
-            outbox::create_account(&room).await.unwrap();
+            let call = room.transaction(|tx| {
+                tx.execute_batch(SCHEMA)?;
+                tx.execute("INSERT OR IGNORE INTO account VALUES (1, ?1)", [INITIAL_GOLD])
+            });
+            call.durable().await.unwrap();
             rooms.push(Mutex::new(Arc::new(room)));
         }
         let (rooms, payment_count, mut tasks) =
@@ -73,20 +80,45 @@ impl Market {
 
 async fn reopen_room(host: Host, rooms: Rooms, index: usize) {
     loop {
-        let stopped = rooms[index].lock().stopped();
-        stopped.await;
+        let room = rooms[index].lock().clone();
+        room.deliver_messages(|name, delivery| {
+            let index: usize = name.as_str()["market/".len()..].parse().unwrap();
+            rooms[index].lock().receive_messages(delivery, credit_payment).durable()
+        })
+        .await;
         if let Ok(room) = host.open_or_create(&format_name(index)).await {
             *rooms[index].lock() = Arc::new(room);
         }
     }
 }
 
+fn parse_amount(payload: &str) -> i64 {
+    payload.split_once(' ').unwrap().0.parse().unwrap()
+}
+
+fn credit_payment(tx: &Transaction<'_>, message: Message) -> Result<()> {
+    let payload = std::str::from_utf8(message.payload.as_bytes())?;
+    tx.execute("INSERT INTO credit VALUES (?1)", [payload])?;
+    tx.execute("UPDATE account SET gold = gold + ?1", [parse_amount(payload)])?;
+    Ok(())
+}
+
+/// Returns once the destination's credit is durable.
 async fn make_payment(rooms: &Rooms, index: usize) -> Result<()> {
     let destination_index = (index + rand::random_range(1..ROOM_COUNT)) % ROOM_COUNT;
-    let [source, destination] = [index, destination_index].map(|index| rooms[index].lock().clone());
-    outbox::start_transfer(&source, destination.name().as_str(), rand::random_range(1..100))
-        .await?;
-    outbox::deliver_transfers(&source, &destination).await
+    let source = rooms[index].lock().clone();
+    let debit = source.transaction(move |tx| {
+        let amount = rand::random_range(1..100);
+        tx.execute("UPDATE account SET gold = gold - ?1", [amount])?;
+        tx.send_to(&format_name(destination_index), format!("{amount} {}", rand::random::<u64>()))
+    });
+    debit.durable().await?;
+    let has_messages =
+        |tx: &Transaction<'_>| tx.prepare_cached("SELECT 1 FROM pagegate_outbox")?.exists([]);
+    while source.transaction(has_messages).durable().await? {
+        tokio::time::sleep(Duration::from_millis(5)).await;
+    }
+    Ok(())
 }
 
 /// Returns the gold of the rooms in `directory`, with that of their undelivered payments, less the
@@ -97,19 +129,20 @@ pub fn audit_gold(directory: &Path) -> (i64, u64) {
     };
     let rooms: BTreeMap<_, _> = (0..ROOM_COUNT).map(open_room).collect();
     let (mut difference, mut credit_count) = (0, 0);
-    for (name, room) in &rooms {
+    for room in rooms.values() {
         let query = |sql| room.query_row(sql, [], |row| row.get::<_, i64>(0)).unwrap();
-        difference += query("SELECT gold FROM account") - outbox::INITIAL_GOLD;
-        credit_count += query("SELECT count(*) FROM inbox") as u64;
-        let mut pending =
-            room.prepare("SELECT destination, timeline, id, amount FROM outbox").unwrap();
-        for row in pending.query_map([], |row| <(String, String, i64, i64)>::try_from(row)).unwrap()
-        {
-            let (destination, timeline, id, amount) = row.unwrap();
-            let sql = "SELECT count(*) FROM inbox WHERE (source, timeline, id) = (?1, ?2, ?3)";
+        difference += query("SELECT gold FROM account") - INITIAL_GOLD;
+        credit_count += query("SELECT count(*) FROM credit") as u64;
+        if !room.table_exists(None, "pagegate_outbox").unwrap() {
+            continue;
+        }
+        let mut pending = room.prepare("SELECT destination, payload FROM pagegate_outbox").unwrap();
+        for row in pending.query_map([], |row| <(String, String)>::try_from(row)).unwrap() {
+            let (destination, payload) = row.unwrap();
+            let sql = "SELECT count(*) FROM credit WHERE payload = ?1";
             let is_credited: bool =
-                rooms[&destination].query_row(sql, (name, timeline, id), |row| row.get(0)).unwrap();
-            difference += if is_credited { 0 } else { amount };
+                rooms[&destination].query_row(sql, [&payload], |row| row.get(0)).unwrap();
+            difference += if is_credited { 0 } else { parse_amount(&payload) };
         }
     }
     (difference, credit_count)
