@@ -39,8 +39,8 @@ pub fn inspect_directory(
                 }
                 catalog => {
                     let mut store = OpenStore::new(directory, root, root_files, catalog?)?;
-                    let replica = replay_store(directory, &mut store, 0)?.replica;
-                    Some((replica, store.committer.root.has_lost_state))
+                    let replayed = replay_store(directory, &mut store, 0)?;
+                    replayed.map(|it| (it.replica, store.committer.root.has_lost_state))
                 }
             }
         }

@@ -9,6 +9,7 @@ mod disk;
 mod engine;
 mod error;
 mod format1;
+mod index;
 mod inspection;
 mod options;
 mod outbox;
@@ -26,6 +27,7 @@ pub use engine::{
     TransferInfo, is_space_scarce,
 };
 pub use error::{OpenError, StorageError};
+pub use index::IdleIndex;
 pub use inspection::{inspect_directory, read_cluster_id};
 pub use options::StorageOptions;
 pub use outbox::{Destination, Group, Outbox};

@@ -5,9 +5,21 @@ use std::time::Duration;
 
 use serde::Deserialize;
 
+/// The node's memory by default, as a fraction of what the process may use. The kernel's cache needs the rest.
+const MEMORY_LIMIT_DIVISOR: u64 = 2;
+const MIN_MEMORY_BYTES: u64 = 64 << 20;
+/// What an idle database takes while it is in memory.
+const RESIDENT_LOG_BYTES: u64 = 2 << 10;
+
 /// The limits of the storage engine.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct StorageOptions {
+    /// The budget that the three limits below and `max_resident_log_count` derive from.
+    pub memory_bytes: u64,
+    /// The memory for the indexes of the layers that are being read. One takes 24 bytes for each page.
+    pub layer_cache_bytes: u64,
+    /// The unsent replies of all connections.
+    pub reply_queue_bytes: u64,
     /// The size of the WAL, on disk or as records in memory, at which a checkpoint starts. Both
     /// stay below about three times this.
     pub checkpoint_wal_bytes: u64,
@@ -39,11 +51,16 @@ pub struct StorageOptions {
     pub layer_slack_bytes: u64,
     /// A log with fewer bytes of records is folded only once in each `checkpoint_interval`.
     pub min_fold_bytes: u64,
+    /// With more logs than this in memory, the idle ones move to the index.
+    pub max_resident_log_count: usize,
 }
 
 impl Default for StorageOptions {
     fn default() -> Self {
         Self {
+            memory_bytes: 4 << 30,
+            layer_cache_bytes: 128 << 20,
+            reply_queue_bytes: 512 << 20,
             checkpoint_wal_bytes: 512 << 20,
             checkpoint_interval: Duration::from_secs(60),
             scrub_bytes_per_s: 8 << 20,
@@ -60,6 +77,7 @@ impl Default for StorageOptions {
             merge_fan_in: 8,
             layer_slack_bytes: 64 << 10,
             min_fold_bytes: 4 << 10,
+            max_resident_log_count: 1 << 15,
         }
     }
 }
@@ -67,6 +85,7 @@ impl Default for StorageOptions {
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
 struct StorageTable {
+    memory_mib: Option<NonZeroU32>,
     checkpoint_wal_mib: Option<NonZeroU32>,
     #[serde(default, with = "humantime_serde")]
     checkpoint_interval: Option<Duration>,
@@ -98,13 +117,40 @@ impl StorageOptions {
         now >= last_start.map_or(first_start, |start| start.saturating_add(self.erasure_interval))
     }
 
-    /// Overrides the defaults with the keys of `table`.
-    pub fn from_table(table: toml::Table) -> Result<Self, String> {
+    /// Returns the defaults, lowered to fit `memory_bytes`: 3/8 for records, 1/8 for replies, and 1/16 each
+    /// for the layers' indexes and for idle logs. The rest is for group commits, jobs and the allocator.
+    fn from_memory(memory_bytes: u64) -> Self {
+        let defaults = Self::default();
+        let resident_count = (memory_bytes / 16 / RESIDENT_LOG_BYTES) as usize;
+        Self {
+            memory_bytes,
+            checkpoint_wal_bytes: defaults.checkpoint_wal_bytes.min(memory_bytes / 8),
+            reply_queue_bytes: defaults.reply_queue_bytes.min(memory_bytes / 8),
+            layer_cache_bytes: defaults.layer_cache_bytes.min(memory_bytes / 16),
+            max_resident_log_count: defaults.max_resident_log_count.min(resident_count),
+            ..defaults
+        }
+    }
+
+    /// Overrides the defaults with the keys of `table`, for a process that may use `memory_limit_bytes`.
+    pub fn from_table(table: toml::Table, memory_limit_bytes: u64) -> Result<Self, String> {
         let table: StorageTable = table.try_into().map_err(|error| format!("{error}"))?;
         let to_bytes = |mib: Option<NonZeroU32>, default| {
             mib.map_or(default, |mib| u64::from(mib.get()) << 20)
         };
-        let defaults = Self::default();
+        let default_memory_bytes =
+            (memory_limit_bytes / MEMORY_LIMIT_DIVISOR).max(MIN_MEMORY_BYTES);
+        let defaults = Self::from_memory(to_bytes(table.memory_mib, default_memory_bytes));
+        let min_memory_bytes = MIN_MEMORY_BYTES.max(4 * to_bytes(table.checkpoint_wal_mib, 0));
+        if let Some(memory_mib) =
+            table.memory_mib.filter(|_| defaults.memory_bytes < min_memory_bytes)
+        {
+            return Err(format!(
+                "memory_mib is {memory_mib}, but must be at least {}: {} MiB, and four times checkpoint_wal_mib",
+                min_memory_bytes >> 20,
+                MIN_MEMORY_BYTES >> 20
+            ));
+        }
         Ok(Self {
             checkpoint_wal_bytes: to_bytes(table.checkpoint_wal_mib, defaults.checkpoint_wal_bytes),
             checkpoint_interval: table.checkpoint_interval.unwrap_or(defaults.checkpoint_interval),
@@ -118,5 +164,40 @@ impl StorageOptions {
                 .unwrap_or(defaults.disk_operations_per_s),
             ..defaults
         })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn parse_options(text: &str, memory_limit_mib: u64) -> Result<StorageOptions, String> {
+        StorageOptions::from_table(text.parse().unwrap(), memory_limit_mib << 20)
+    }
+
+    #[test]
+    fn the_limits_fit_the_memory_budget() {
+        assert_eq!(parse_options("", 8192), Ok(StorageOptions::default()));
+        assert_eq!(parse_options("memory_mib = 256", 1 << 20), parse_options("", 512));
+        for limit_mib in [1, 128, 1000, 5000] {
+            let options = parse_options("", limit_mib).unwrap();
+            let used_bytes = options.get_wal_limit_bytes()
+                + options.reply_queue_bytes
+                + options.layer_cache_bytes
+                + options.max_resident_log_count as u64 * RESIDENT_LOG_BYTES;
+            assert!(used_bytes <= options.memory_bytes / 8 * 5, "{options:?}");
+            assert_eq!(options.memory_bytes, (limit_mib << 19).max(MIN_MEMORY_BYTES));
+        }
+    }
+
+    #[test]
+    fn a_budget_that_cannot_hold_is_refused() {
+        for text in ["memory_mib = 63", "memory_mib = 1000\ncheckpoint_wal_mib = 251"] {
+            assert!(parse_options(text, 8192).unwrap_err().contains("must be at least"));
+        }
+        assert_eq!(
+            parse_options("checkpoint_wal_mib = 512", 256).unwrap().checkpoint_wal_bytes,
+            512 << 20
+        );
     }
 }

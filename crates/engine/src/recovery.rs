@@ -6,13 +6,14 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use pagegate_protocol::{ClusterMap, DatabaseId, LogState, PAGE_SIZE};
+use pagegate_protocol::{ClusterId, ClusterMap, DatabaseId, LogState, PAGE_SIZE};
 use pagegate_replication::instrumentation::count_branch;
-use pagegate_replication::replica::{BasePages, Change, Log, LogChange, Replica};
+use pagegate_replication::replica::{Change, LogChange, Replica};
 
 use crate::catalog::{Catalog, parse_catalog_name};
 use crate::disk::SPARE_SUFFIX;
 use crate::engine::{Engine, OpenStore, build_staged_entry};
+use crate::index::{IdleIndex, ReadMode, scan_runs};
 use crate::outbox::Outbox;
 use crate::pages::{Entry, FileId, PageError, Source, read_tail};
 use crate::root::{self, MigrationPhase, Root, RootFiles, StoredRoot};
@@ -45,12 +46,23 @@ pub fn recover_state(
 ) -> Result<RecoveredState, OpenError> {
     // The previous process may have renamed or created a file without an fsync.
     directory.sync()?;
-    let mut store = open_store(directory, identity, map.clone(), nonce)?;
+    let mut store = open_store(directory, identity.clone(), map.clone(), nonce)?;
     if store.committer.root.migration != MigrationPhase::Finished {
         format1::finish_migration(directory, &mut store, options)?;
     }
-    let ReplayedStore { mut replica, replay, damaged_tails } =
-        replay_store(directory, &mut store, nonce)?;
+    let ReplayedStore { mut replica, replay, damaged_tails } = loop {
+        if let Some(replayed) = replay_store(directory, &mut store, nonce)? {
+            break replayed;
+        }
+        let files = (identity.clone(), store.committer.get_root_files().clone());
+        store = create_store(
+            directory,
+            files,
+            (map.cluster_id, map.clone()),
+            MigrationPhase::Finished,
+            nonce,
+        )?;
+    };
     replica.set_repair_rate(options.repair_bytes_per_s);
     replica.set_copy_request_bytes((options.transfer_slice_page_count * PAGE_SIZE) as u64);
     replica.set_staging_bytes(options.dedicated_file_bytes);
@@ -98,12 +110,13 @@ pub(crate) struct ReplayedStore {
     damaged_tails: Vec<DatabaseId>,
 }
 
-/// Rebuilds the replica of `store`, and notes damage in its root. It changes no file.
+/// Rebuilds the replica of `store`, and notes damage in its root. It changes no file. Returns `None`
+/// if a part of the index is lost.
 pub(crate) fn replay_store(
     directory: &Directory,
     store: &mut OpenStore,
     nonce: u64,
-) -> Result<ReplayedStore, StorageError> {
+) -> Result<Option<ReplayedStore>, StorageError> {
     let OpenStore { inventory, committer, .. } = store;
     let mut replica = Replica::new(committer.map.clone(), committer.root.identity.node, nonce);
     let entries: Vec<_> = inventory.iter_entries(None).collect();
@@ -111,6 +124,15 @@ pub(crate) fn replay_store(
     for batch in entries.chunks(TAIL_BATCH_COUNT) {
         damaged_tails.extend(restore_logs(directory, batch, &mut replica)?);
     }
+    match restore_idle_logs(directory, store, &mut replica) {
+        Err(StorageError::Damaged(reason)) => {
+            count_branch("recovery: index lost");
+            tracing::error!(reason, "both copies of the index are damaged");
+            return Ok(None);
+        }
+        result => result?,
+    }
+    let OpenStore { inventory, committer, .. } = store;
     for (id, record) in &committer.shards {
         replica.replay(committer.root.wal.get_start_lsn(), Change::Shard(*id, record.clone()));
     }
@@ -118,8 +140,16 @@ pub(crate) fn replay_store(
     let replay = wal::replay_wal(directory, committer.root.wal, |lsn, change| {
         is_loss_in_shards |=
             matches!(change, Change::Shard(..)) && lsn >= committer.root.lost_state_lsn;
+        if let Change::Log(id, _) = change
+            && !replica.is_log_resident(id)
+            && let Some(entry) = inventory.index.find_entry(id)
+        {
+            count_branch("recovery: idle log changed in the WAL");
+            replica.load_idle_log(id, entry.restore_log(Vec::new()));
+            inventory.load_entry(id, entry.into());
+        }
         let is_captured = matches!(&change, Change::Log(id, _)
-            if inventory.get_entry(*id).is_some_and(|entry| lsn < entry.end_lsn));
+            if inventory.get_resident_entry(*id).is_some_and(|entry| lsn < entry.end_lsn));
         if is_captured {
             return;
         }
@@ -145,7 +175,38 @@ pub(crate) fn replay_store(
         replica.get_log(*id).is_some_and(|log| log.pages.copy_number == entry.copy_number)
     });
     store.add_staged_entries(directory, staged);
-    Ok(ReplayedStore { replica, replay, damaged_tails })
+    // The scan has read every block, so another start can read this one.
+    if let Some(error) = store.inventory.index.get_failure() {
+        return Err(StorageError::Retryable(error.to_string()));
+    }
+    Ok(Some(ReplayedStore { replica, replay, damaged_tails }))
+}
+
+/// Opens the index, and reads each of its entries from the device. The digests, the wake times and the
+/// live bytes of the files follow from them, so none of those is stored.
+fn restore_idle_logs(
+    directory: &Directory,
+    store: &mut OpenStore,
+    replica: &mut Replica,
+) -> Result<(), StorageError> {
+    let OpenStore { inventory, committer, .. } = store;
+    inventory.index = Arc::new(IdleIndex::open(directory, &committer.root.runs)?);
+    replica.set_idle_logs(inventory.index.clone());
+    let ids = DatabaseId::MIN..=DatabaseId::MAX;
+    for item in
+        scan_runs(&inventory.index.get_runs(), ids, ReadMode::Direct(directory)).decode_entries()
+    {
+        let (id, entry) = item?;
+        if !replica.is_log_resident(id) {
+            inventory.add_idle_entry(&entry);
+            replica.restore_idle_log(id, entry.restore_log(Vec::new()));
+        }
+    }
+    // A read or the scrub reports a file that is missing.
+    inventory.measure_files(|id| {
+        directory.open(&id.to_string()).and_then(|it| it.get_length()).unwrap_or(0)
+    });
+    Ok(())
 }
 
 /// Replaces the stored map with `map`, in one commit. The maps in the WAL then have lower versions.
@@ -191,6 +252,17 @@ fn open_store(
         }
         StoredRoot::Missing => {}
     }
+    create_store(directory, (identity, root_files), (cluster_id, map), migration, nonce)
+}
+
+/// Writes a first root and catalog. Unless a migration needs them, any earlier files become orphans.
+fn create_store(
+    directory: &Directory,
+    (identity, root_files): (Identity, RootFiles),
+    (cluster_id, map): (Option<ClusterId>, Arc<ClusterMap>),
+    migration: MigrationPhase,
+    nonce: u64,
+) -> Result<OpenStore, OpenError> {
     let has_lost_state = migration == MigrationPhase::Finished && orphan_files(directory, nonce)?;
     let root = Root::new(identity, wal::create_wal(directory, nonce)?);
     let root = Root { has_lost_state, migration, cluster_id, ..root };
@@ -256,11 +328,7 @@ fn restore_logs(
                 Err(error) => return Err(error),
             }
         }
-        let (condition, is_unconfirmed) = (entry.condition, entry.is_unconfirmed);
-        let pages = BasePages { condition, is_unconfirmed, ..BasePages::default() };
-        let log =
-            Log::restore(entry.promised, entry.base.clone(), pages, records, entry.durable_index);
-        replica.restore_log(id, log);
+        replica.restore_log(id, entry.restore_log(records));
     }
     Ok(damaged)
 }

@@ -15,6 +15,7 @@ use pagegate_replication::instrumentation::count_branch;
 use serde::{Deserialize, Serialize};
 
 use crate::catalog::CatalogReference;
+use crate::index::{MAX_RUN_COUNT, RunReference};
 use crate::pages::MAX_COUNTER;
 use crate::wal::WalAnchor;
 use crate::{BLOCK_BYTES, DataFile, Directory, OpenError, StorageError};
@@ -84,6 +85,8 @@ pub(crate) struct Root {
     pub catalog: CatalogReference,
     /// A root of format 2 ends before this field, and its padding decodes as `None`.
     pub cluster_id: Option<ClusterId>,
+    /// Of the index, newest first.
+    pub runs: Vec<RunReference>,
 }
 
 /// What the two files hold.
@@ -106,7 +109,15 @@ impl Root {
             wal,
             catalog,
             cluster_id: None,
+            runs: Vec::new(),
         }
+    }
+
+    fn is_in_range(&self) -> bool {
+        self.sequence <= MAX_COUNTER
+            && self.catalog.is_in_range()
+            && self.runs.len() <= MAX_RUN_COUNT
+            && self.runs.iter().all(RunReference::is_in_range)
     }
 
     fn encode(&self) -> Vec<u8> {
@@ -138,9 +149,7 @@ impl Root {
             Err(FileError::Damaged) => return Ok(StoredRoot::Missing),
         }
         Ok(match codec::decode_file::<([u8; 4], Self)>(MAGIC, version, &bytes) {
-            Ok((_, root)) if root.sequence <= MAX_COUNTER && root.catalog.is_in_range() => {
-                StoredRoot::Current(root)
-            }
+            Ok((_, root)) if root.is_in_range() => StoredRoot::Current(root),
             _ => StoredRoot::Missing,
         })
     }

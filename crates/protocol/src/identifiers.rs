@@ -90,6 +90,7 @@ pub struct DatabaseId {
 }
 
 impl DatabaseId {
+    pub const MIN: Self = Self { high: 0, low: 0 };
     pub const MAX: Self = Self { high: u64::MAX, low: u64::MAX };
 
     pub fn from_bytes(bytes: [u8; 16]) -> Self {

@@ -300,6 +300,7 @@ impl Simulation {
                 "wal-"
             }
             Fault::RollBack | Fault::Wipe | Fault::RemoveAllFiles => "",
+            _ if self.profile.storage.max_resident_log_count == 0 && self.random.bool() => "index-",
             _ => self.random.draw_item(&[
                 "segment-",
                 "segment-",

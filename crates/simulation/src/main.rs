@@ -37,6 +37,9 @@ struct Arguments {
     /// Sets wake times in some commits, and checks the listings of due databases.
     #[arg(long, conflicts_with = "load")]
     wake_times: bool,
+    /// Moves every idle log to the index on disk.
+    #[arg(long, conflicts_with = "load")]
+    idle_logs: bool,
     /// Enables a deliberate bug, such as SkipFence.
     #[arg(long, value_parser = parse_bug)]
     bug: Option<Bug>,
@@ -47,7 +50,7 @@ fn parse_bug(name: &str) -> Result<Bug, String> {
 }
 
 fn main() -> ExitCode {
-    let Arguments { seed, count, trace, no_faults, load, points, wake_times, bug } =
+    let Arguments { seed, count, trace, no_faults, load, points, wake_times, idle_logs, bug } =
         Arguments::parse();
     if !IS_INSTRUMENTED {
         eprintln!("the simulation needs debug assertions; build it with --profile simulation");
@@ -68,6 +71,7 @@ fn main() -> ExitCode {
         has_load: load,
         has_points: points,
         has_wake_times: wake_times,
+        evicts_logs: idle_logs,
     };
     let progress = if count > 1 { ProgressBar::new(count) } else { ProgressBar::hidden() };
     let start = Instant::now();

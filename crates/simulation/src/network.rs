@@ -142,9 +142,9 @@ impl Network {
         self.clients[connection.0 as usize].is_some()
     }
 
-    pub fn count_connections(&self, node: usize) -> usize {
+    pub fn list_connections(&self, node: usize) -> std::collections::BTreeSet<ConnectionId> {
         let links = self.links.iter().filter(|((_, to), _)| *to == Endpoint::Node(node));
-        links.filter(|(_, link)| link.connection.is_some()).count()
+        links.filter_map(|(_, link)| link.connection.as_ref().map(|(id, _)| *id)).collect()
     }
 
     pub fn close_connection(&mut self, client: Endpoint, node: usize) {

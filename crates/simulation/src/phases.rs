@@ -318,6 +318,7 @@ impl Simulation {
         page_files.len() <= own_count * 8 * options.merge_fan_in
             && page_file_bytes <= own_count as u64 * max_database_bytes
             && disk.list_files("catalog-").len() == 2
+            && disk.list_files("index-").len() <= 16
             && segments.len() <= 40
             && segments.iter().all(|(_, length)| *length <= max_segment_bytes)
             && self.get_status(node).is_some_and(|status| {

@@ -24,6 +24,8 @@ pub struct RunOptions {
     pub has_points: bool,
     /// Adds wake times and their listings to the workload.
     pub has_wake_times: bool,
+    /// Makes the nodes move every idle log to their index.
+    pub evicts_logs: bool,
 }
 
 /// A failed check or a panic of the production code.
@@ -48,6 +50,7 @@ impl fmt::Display for Failure {
         write!(formatter, "{}", if options.has_load { " --load" } else { "" })?;
         write!(formatter, "{}", if options.has_points { " --points" } else { "" })?;
         write!(formatter, "{}", if options.has_wake_times { " --wake-times" } else { "" })?;
+        write!(formatter, "{}", if options.evicts_logs { " --idle-logs" } else { "" })?;
         write!(formatter, "{}", if options.is_fault_free { " --no-faults" } else { "" })
     }
 }
@@ -107,6 +110,14 @@ pub fn run_seed(seed: u64, options: RunOptions) -> Report {
     };
     if options.has_wake_times {
         profile.action_weights.push((crate::Action::ListDue, 15));
+    }
+    if options.evicts_logs {
+        profile.storage.max_resident_log_count = 0;
+        // A log is idle only after a pass of the comparison with its peers, which takes seconds.
+        profile.max_step_interval = profile.max_step_interval.max(Duration::from_millis(800));
+        if profile.max_page_count <= 64 && !options.has_points {
+            profile.database_count = profile.database_count.max(8);
+        }
     }
     if options.is_fault_free {
         profile.remove_faults();

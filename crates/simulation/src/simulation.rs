@@ -135,6 +135,10 @@ impl Simulation {
         Arc::new(ClusterMap::from_seeds(nodes, self.profile.shard_count).expect("a valid profile"))
     }
 
+    pub fn get_database_id(&self, database: usize) -> pagegate_protocol::DatabaseId {
+        self.names[database].to_id()
+    }
+
     /// Returns the members of the shard of `database`; the old ones during a replacement.
     pub fn get_members(&self, database: usize) -> Vec<usize> {
         let shard = self.map.get_shard(self.names[database].to_id());

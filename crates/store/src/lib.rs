@@ -21,8 +21,9 @@ pub use lifecycle::run_node;
 pub use node::{Node, PARTITION_COUNT, Urgency};
 pub use pagegate_engine::{
     BLOCK_BYTES, CacheMode, Completion, DataFile, Destination, Directory, DirectoryDisk, Disk,
-    DiskFile, Files, FreeSpace, Identity, Job, JobClass, JobContext, MemoryDisk, OpenError,
-    PinnedLog, SliceCursor, StorageError, StorageOptions, TransferInfo, inspect_directory, wal,
+    DiskFile, Files, FreeSpace, Identity, IdleIndex, Job, JobClass, JobContext, MemoryDisk,
+    OpenError, PinnedLog, SliceCursor, StorageError, StorageOptions, TransferInfo,
+    inspect_directory, wal,
 };
 pub use recovery::recover_node;
 pub use server::{ArchiveStatus, PointResult, request_archive_status, request_point};

@@ -5,7 +5,7 @@ mod credit;
 mod partitions;
 mod points;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -21,7 +21,7 @@ pub use self::partitions::PARTITION_COUNT;
 use self::partitions::SharedReplica;
 pub(crate) use self::partitions::{LentPartition, get_partition_index};
 use crate::throttle::Throttle;
-use crate::{Completion, Job, StorageOptions};
+use crate::{Completion, IdleIndex, Job, StorageOptions};
 use pagegate_engine::Engine;
 use pagegate_engine::{Group, Outbox};
 
@@ -93,6 +93,17 @@ impl Node {
 
     pub fn get_replica(&self) -> &Replica {
         &self.replica
+    }
+
+    /// After each use of the node, and before anything leaves it, the driver checks
+    /// [`IdleIndex::get_failure`].
+    pub fn get_index(&self) -> &Arc<IdleIndex> {
+        self.engine.get_index()
+    }
+
+    /// See [`Engine::set_open_connections`].
+    pub fn set_open_connections(&mut self, connections: BTreeSet<ConnectionId>) {
+        self.engine.set_open_connections(connections);
     }
 
     /// Returns the LSN below which every change is fsynced.

@@ -166,6 +166,10 @@ impl Drop for NodeGuard<'_> {
     fn drop(&mut self) {
         let locks = self.locks.take().filter(|_| !std::thread::panicking());
         let Some((mut node, states)) = locks else { return };
+        // The guard's holder may have taken a lost entry for an absent one. See invariant 3.
+        if let Some(error) = node.get_index().get_failure() {
+            panic!("cannot read the index: {error}");
+        }
         self.shared.admits_records.store(node.admits_all_records(), Relaxed);
         for (mut state, lent) in states.into_iter().zip(node.lend_partitions()) {
             state.lent = Some(lent);

@@ -135,7 +135,7 @@ impl Checkpointer {
     pub fn new(wal_start_lsn: u64, replica: &Replica, nonce: u64) -> Self {
         let durable = WalMark { lsn: wal_start_lsn, offset: 0 };
         let is_unfolded = |log: &Log| log.get_durable_index() > log.get_base().head.position.index;
-        let unfolded = replica.iter_logs(None).filter(|(_, log)| is_unfolded(log));
+        let unfolded = replica.iter_resident_logs(None).filter(|(_, log)| is_unfolded(log));
         Self {
             round: None,
             durable,
@@ -415,7 +415,7 @@ fn install_fold(fold: &Fold, result: FoldResult, replica: &mut Replica, inventor
         return;
     }
     replica.release_patches(id, pages.copy_number, pages.unwritten.len());
-    let entry = if replica.forget_log(id) {
+    let entry = if inventory.may_remove_entry(id) && replica.forget_log(id) {
         count_branch("checkpoint: deleted log forgotten");
         inventory.raise_end_lsn(fold.end_lsn);
         None

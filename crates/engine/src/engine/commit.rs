@@ -139,6 +139,7 @@ impl Committer {
         if std::mem::take(&mut self.needs_rewrite) || root.catalog.is_full() {
             root.catalog = CatalogReference::new(inventory.allocate_number());
         }
+        root.runs = inventory.index.get_runs().iter().map(|run| run.reference).collect();
         let (entries, freed_files) = inventory.take_changes(root.catalog.is_empty());
         let part = Part { map: self.map.clone(), shards: self.shards.clone(), entries };
         Commit { root, unwritten_root: self.unwritten_root.take(), root_files, part, freed_files }
@@ -148,12 +149,12 @@ impl Committer {
         (self.root.sequence, self.root_files) = (commit.root.sequence, Some(commit.root_files));
         self.unwritten_root = commit.unwritten_root;
         if is_written {
-            self.root.catalog = commit.root.catalog;
+            (self.root.catalog, self.root.runs) = (commit.root.catalog, commit.root.runs);
             inventory.retire_files(commit.freed_files);
         } else {
             // One copy of the root may refer to the new part, which is therefore not overwritten.
             self.needs_rewrite = true;
-            inventory.restore_unused_files(commit.freed_files);
+            inventory.add_unused_files(commit.freed_files);
         }
     }
 

@@ -21,6 +21,7 @@ use pagegate_replication::replica::Replica;
 
 use super::debt::{Debt, is_outgrown};
 use super::erasure::Eraser;
+use super::idle_erasure::IdleEraser;
 use super::inventory::Inventory;
 use super::space_limits::{Shortage, SpaceLimits};
 use crate::StorageOptions;
@@ -86,6 +87,7 @@ pub(super) struct Compactor {
     may_start_sweeps: bool,
     pub debt: Debt,
     pub eraser: Eraser,
+    pub idle_eraser: IdleEraser,
     /// Whether a merge of the last cleanup that is due on any disk did not fit this one.
     pub has_skipped_cleanup: bool,
     /// The least `usable_bytes` at which a merge that the last cleanup skipped would fit.
@@ -195,6 +197,30 @@ impl Compactor {
         (free_bytes as f64 / ample_bytes).clamp(MIN_ALLOWED_SHARE, 1.0)
     }
 
+    /// Returns the share of live bytes below which a file is sparse.
+    pub fn compute_min_live_percent(allowed_share: f64) -> u64 {
+        let range = (LOW_DISK_MIN_LIVE_PERCENT - MIN_LIVE_PERCENT) as f64;
+        LOW_DISK_MIN_LIVE_PERCENT - (range * allowed_share) as u64
+    }
+
+    /// Returns whether a merge has `entry`, or a cleanup would take it. Sweeps see only those in memory.
+    pub fn needs_entry(
+        &self,
+        (id, entry): (DatabaseId, &Entry),
+        inventory: &Inventory,
+        options: &StorageOptions,
+        allowed_share: f64,
+    ) -> bool {
+        let percent = Self::compute_min_live_percent(allowed_share);
+        self.merging.contains(&id)
+            || self.debt.has_database(id)
+            || self.idle_eraser.needs_base(id, entry)
+            || is_outgrown(entry, options, allowed_share)
+            || entry.iter_extents().any(|it| {
+                inventory.is_sparse(it.file, percent) || self.idle_eraser.needs_move(it.file)
+            })
+    }
+
     pub fn handle_commit(&mut self) {
         self.due_sweeps.insert(SweepKind::Cleanup);
         self.may_start_sweeps = true;
@@ -251,11 +277,11 @@ impl Compactor {
             let duration = now.saturating_sub(previous_start).mul_f64(PACED_SHARE);
             let mut sweep = Sweep { duration, next_start: now, ..Sweep::default() };
             if kind == SweepKind::Cleanup {
-                let range = (LOW_DISK_MIN_LIVE_PERCENT - MIN_LIVE_PERCENT) as f64;
-                let percent = LOW_DISK_MIN_LIVE_PERCENT - (range * allowed_share) as u64;
+                let percent = Self::compute_min_live_percent(allowed_share);
                 (self.has_skipped_cleanup, self.skipped_bytes) = (false, None);
                 let mut files = inventory.list_sparse_files(percent);
                 files.extend(self.eraser.start_cleanup(inventory, options, now));
+                files.extend(self.idle_eraser.list_files(inventory));
                 self.select_sparse_files(&mut sweep, files, limits);
                 self.debt.sparse_bytes += self.eraser.count_merged_bytes();
                 self.debt.remove_empty_databases(inventory);
@@ -311,6 +337,7 @@ impl Compactor {
             });
             let needs_base = kind == SweepKind::Cleanup
                 && (is_usable && self.eraser.needs_base(id, entry)
+                    || self.idle_eraser.needs_base(id, entry)
                     || is_outgrown(entry, options, allowed_share));
             let base_bytes = estimate_base_bytes(entry);
             self.largest_seen_base_bytes = self.largest_seen_base_bytes.max(base_bytes);

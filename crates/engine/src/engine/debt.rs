@@ -87,6 +87,10 @@ impl Debt {
         self.database_bytes = self.bytes_by_database.values().sum();
     }
 
+    pub fn has_database(&self, id: DatabaseId) -> bool {
+        self.bytes_by_database.contains_key(&id)
+    }
+
     fn count_bytes(&self) -> u64 {
         self.database_bytes + self.sparse_bytes
     }

@@ -9,6 +9,7 @@
 //! Invariants, asserted at each change:
 //! 1. Every entry is well formed, and refers only to synced files that are used.
 //! 2. A used file's live bytes are the sum of the extents that entries have in it.
+//! 3. An entry in memory takes precedence over the index, and only such entries are in the catalog.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::Bound;
@@ -17,6 +18,7 @@ use std::sync::Arc;
 use pagegate_protocol::DatabaseId;
 use pagegate_replication::instrumentation::{Bug, has_bug};
 
+use crate::index::IdleIndex;
 use crate::pages::{Entry, Extent, FileId, FileKind, WrittenFile};
 
 /// While a job holds this, no file is removed that an entry referred to when it was taken.
@@ -27,11 +29,25 @@ pub(crate) struct FileGuard(Arc<()>);
 struct UsedFile {
     length: u64,
     live_bytes: u64,
+    /// The part of `live_bytes` whose entries are not in memory.
+    idle_bytes: u64,
+}
+
+impl UsedFile {
+    fn is_sparse(&self, min_live_percent: u64) -> bool {
+        self.live_bytes * 100 < self.length * min_live_percent
+    }
 }
 
 #[derive(Debug, Default)]
 pub(crate) struct Inventory {
     entries: BTreeMap<DatabaseId, Arc<Entry>>,
+    pub index: Arc<IdleIndex>,
+    /// Owns the entries of `index` that [`Self::get_entry`] has returned.
+    borrowed: boxcar::Vec<Arc<Entry>>,
+    /// Whether a run is being prepared, which may have an entry of any database.
+    pub has_pending_run: bool,
+    idle_bytes: u64,
     /// The databases whose entry differs from the one in the last commit that began.
     changed: BTreeSet<DatabaseId>,
     used_files: BTreeMap<FileId, UsedFile>,
@@ -63,10 +79,77 @@ impl Inventory {
     }
 
     pub fn get_entry(&self, id: DatabaseId) -> Option<&Arc<Entry>> {
+        let borrow = || Some(&self.borrowed[self.borrowed.push(self.index.find_entry(id)?.into())]);
+        self.get_resident_entry(id).or_else(borrow)
+    }
+
+    pub fn get_resident_entry(&self, id: DatabaseId) -> Option<&Arc<Entry>> {
         self.entries.get(&id)
     }
 
-    /// Iterates over the entries with an identifier above `after`, or over all of them.
+    /// Frees the results of [`Self::get_entry`].
+    pub fn end_borrows(&mut self) {
+        if !self.borrowed.is_empty() {
+            self.borrowed = boxcar::Vec::new();
+        }
+    }
+
+    /// Returns whether `id` has no entry once the one in memory is removed.
+    pub fn may_remove_entry(&self, id: DatabaseId) -> bool {
+        !self.has_pending_run && !self.index.may_contain(id)
+    }
+
+    /// Accounts for an entry of the index at a start. Its new files have the length 0 so far.
+    pub fn add_idle_entry(&mut self, entry: &Entry) {
+        for extent in entry.iter_extents() {
+            self.last_file_number = self.last_file_number.max(extent.file.number);
+            self.used_files.entry(extent.file).or_insert(UsedFile {
+                length: 0,
+                live_bytes: 0,
+                idle_bytes: 0,
+            });
+            self.update_live_bytes(extent, u64::checked_add);
+        }
+        self.update_idle_bytes(entry, u64::checked_add);
+    }
+
+    /// Sets the length of each used file that has none.
+    pub fn measure_files(&mut self, read_length: impl Fn(FileId) -> u64) {
+        let files = self.used_files.iter_mut().filter(|(_, file)| file.length == 0);
+        files.for_each(|(id, file)| file.length = read_length(*id));
+    }
+
+    fn update_idle_bytes(&mut self, entry: &Entry, update: fn(u64, u64) -> Option<u64>) {
+        for &Extent { file: id, length, .. } in entry.iter_extents() {
+            let file = self.used_files.get_mut(&id).unwrap_or_else(|| panic!("{id} is not in use"));
+            file.idle_bytes = update(file.idle_bytes, length).expect("idle bytes are a sum");
+            self.idle_bytes = update(self.idle_bytes, length).expect("idle bytes are a sum");
+        }
+    }
+
+    /// Puts `entry`, which the index has for `id`, into memory, where `id` has none.
+    pub fn load_entry(&mut self, id: DatabaseId, entry: Arc<Entry>) {
+        self.update_idle_bytes(&entry, u64::checked_sub);
+        assert!(self.entries.insert(id, entry).is_none(), "the entry of {id} is loaded twice");
+        self.changed.insert(id);
+    }
+
+    /// Frees the entry of `id`, which the index has.
+    pub fn evict_entry(&mut self, id: DatabaseId) {
+        let entry = self.entries.remove(&id).expect("an evicted entry is in memory");
+        self.update_idle_bytes(&entry, u64::checked_add);
+        self.changed.insert(id);
+    }
+
+    pub fn has_idle_bytes(&self, file: FileId) -> bool {
+        self.used_files[&file].idle_bytes > 0
+    }
+
+    pub fn has_idle_layers(&self) -> bool {
+        self.idle_bytes > 0
+    }
+
+    /// Iterates over the entries in memory with an identifier above `after`, or over all of them.
     pub fn iter_entries(
         &self,
         after: Option<DatabaseId>,
@@ -119,7 +202,8 @@ impl Inventory {
     /// Adds the `files` of a job, to which `update_entries` may make entries refer.
     pub fn add_files(&mut self, files: &[WrittenFile], update_entries: impl FnOnce(&mut Self)) {
         for &WrittenFile { id, length } in files {
-            let previous = self.used_files.insert(id, UsedFile { length, live_bytes: 0 });
+            let previous =
+                self.used_files.insert(id, UsedFile { length, live_bytes: 0, idle_bytes: 0 });
             assert!(previous.is_none(), "{id} was written twice");
             self.last_file_number = self.last_file_number.max(id.number);
         }
@@ -128,7 +212,7 @@ impl Inventory {
     }
 
     fn release_if_unused(&mut self, id: FileId) {
-        if let Some(&UsedFile { length, live_bytes: 0 }) = self.used_files.get(&id) {
+        if let Some(&UsedFile { length, live_bytes: 0, .. }) = self.used_files.get(&id) {
             self.used_files.remove(&id);
             self.unused_files.push(WrittenFile { id, length });
             self.unused_bytes += length;
@@ -137,6 +221,15 @@ impl Inventory {
 
     /// Replaces the entry of `id`, or with `None` removes it.
     pub fn replace_entry(&mut self, id: DatabaseId, entry: Option<Arc<Entry>>) {
+        assert!(
+            entry.is_some() || self.may_remove_entry(id),
+            "the index may have an entry of {id}"
+        );
+        if !self.entries.contains_key(&id)
+            && let Some(idle) = self.index.find_entry(id)
+        {
+            self.load_entry(id, idle.into());
+        }
         let old = match &entry {
             Some(entry) => {
                 assert!(entry.is_well_formed(), "the entry of {id} is malformed: {entry:?}");
@@ -171,7 +264,14 @@ impl Inventory {
 
     /// Returns whether an entry or the durable catalog may refer to `file`, before the first commit.
     pub fn is_needed(&self, file: FileId) -> bool {
-        self.is_used(file) || self.unused_files.iter().any(|unused| unused.id == file)
+        self.is_used(file)
+            || self.unused_files.iter().any(|unused| unused.id == file)
+            || self
+                .index
+                .get_runs()
+                .iter()
+                .flat_map(|run| run.reference.list_files())
+                .any(|it| it.id == file)
     }
 
     pub fn is_used(&self, file: FileId) -> bool {
@@ -179,13 +279,29 @@ impl Inventory {
     }
 
     /// Lists the files of which less than `min_live_percent` is live, each with its live bytes, the
-    /// sparsest first.
+    /// sparsest first. It omits those that an entry of the index refers to.
     pub fn list_sparse_files(&self, min_live_percent: u64) -> Vec<(FileId, u64)> {
-        let is_sparse = |file: &UsedFile| file.live_bytes * 100 < file.length * min_live_percent;
+        let is_sparse = |file: &UsedFile| file.is_sparse(min_live_percent) && file.idle_bytes == 0;
         let mut files: Vec<_> =
             self.used_files.iter().filter(|(_, file)| is_sparse(file)).collect();
         files.sort_by_key(|(_, file)| file.live_bytes * 100 / file.length);
         files.into_iter().map(|(id, file)| (*id, file.live_bytes)).collect()
+    }
+
+    /// Lists the others, each with the bytes that are not live, the most first.
+    pub fn list_sparse_idle_files(&self, min_live_percent: u64) -> Vec<(FileId, u64)> {
+        let files = self
+            .used_files
+            .iter()
+            .filter(|(_, it)| it.is_sparse(min_live_percent) && it.idle_bytes > 0);
+        let mut files: Vec<_> =
+            files.map(|(id, file)| (*id, file.length - file.live_bytes)).collect();
+        files.sort_by_key(|(_, free_bytes)| std::cmp::Reverse(*free_bytes));
+        files
+    }
+
+    pub fn is_sparse(&self, file: FileId, min_live_percent: u64) -> bool {
+        self.used_files[&file].is_sparse(min_live_percent)
     }
 
     /// Returns whether a commit would change the catalog or free a file.
@@ -215,8 +331,8 @@ impl Inventory {
         (entries, std::mem::take(&mut self.unused_files))
     }
 
-    /// Takes back the files of a commit that failed.
-    pub fn restore_unused_files(&mut self, files: Vec<WrittenFile>) {
+    /// Adds files that the next commit frees: those of a commit that failed, or of replaced runs.
+    pub fn add_unused_files(&mut self, files: Vec<WrittenFile>) {
         self.unused_bytes += files.iter().map(|file| file.length).sum::<u64>();
         self.unused_files.extend(files);
     }

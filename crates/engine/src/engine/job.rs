@@ -11,6 +11,8 @@ use pagegate_replication::replica::{
 
 use super::commit::{Commit, remove_unused_file};
 use super::compaction::SweepKind;
+use super::eviction::{IndexOutcome, IndexTask};
+use super::idle_scrub::IndexScrub;
 use super::inventory::FileGuard;
 use super::scrub::ScrubbedEntry;
 use super::staging::StageJob;
@@ -47,6 +49,8 @@ pub(super) enum Task {
     Commit(Box<Commit>),
     Remove(Vec<String>),
     Scrub(Vec<ScrubbedEntry>),
+    Index(Box<IndexTask>),
+    IndexScrub(Box<IndexScrub>),
 }
 
 impl Task {
@@ -125,6 +129,8 @@ pub(super) enum Outcome {
     Commit(Box<Commit>, Result<(), String>),
     Remove,
     Scrub(Vec<ScrubResult>),
+    Index(Box<IndexOutcome>),
+    IndexScrub(Box<IndexScrub>),
 }
 
 /// The result of a job, for `Node::complete_job`.
@@ -153,6 +159,15 @@ impl JobContext {
     /// Returns a context whose jobs never sleep.
     pub fn new(directory: Directory) -> Self {
         Self { directory, cache: IndexCache::default(), sleep: None }
+    }
+
+    /// See `StorageOptions::layer_cache_bytes`.
+    pub fn with_cache_bytes(self, capacity_bytes: u64) -> Self {
+        Self { cache: IndexCache::new(capacity_bytes), ..self }
+    }
+
+    pub fn count_cache_bytes(&self) -> u64 {
+        self.cache.count_bytes()
     }
 
     /// Makes background jobs call `sleep` between their disk operations.
@@ -227,7 +242,7 @@ impl Job {
     }
 
     pub fn is_scrub(&self) -> bool {
-        matches!(self.task, Task::Scrub(_))
+        matches!(self.task, Task::Scrub(_) | Task::IndexScrub(_))
     }
 
     pub fn is_merge(&self) -> bool {
@@ -331,6 +346,11 @@ impl Job {
             Task::Remove(names) => {
                 names.iter().try_for_each(|name| remove_unused_file(directory, name))?;
                 Outcome::Remove
+            }
+            Task::Index(task) => Outcome::Index(task.run(directory, &context.directory)?.into()),
+            Task::IndexScrub(mut step) => {
+                step.run(directory)?;
+                Outcome::IndexScrub(step)
             }
             Task::Scrub(entries) => Outcome::Scrub(scrub_entries(directory, entries)?),
         }))

@@ -13,6 +13,9 @@ mod commit;
 mod compaction;
 mod debt;
 mod erasure;
+mod eviction;
+mod idle_erasure;
+mod idle_scrub;
 mod inventory;
 mod job;
 mod open;
@@ -22,20 +25,24 @@ mod space_limits;
 mod staging;
 mod transfer;
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use pagegate_protocol::DatabaseId;
 use pagegate_replication::instrumentation::{Bug, count_branch, has_bug};
-use pagegate_replication::replica::{CopyPlan, PageCondition, PageVerdict, PageView, Replica};
+use pagegate_replication::replica::{
+    ConnectionId, CopyPlan, PageCondition, PageVerdict, PageView, Replica,
+};
 
 pub use self::checkpoint::is_space_scarce;
 use self::checkpoint::{Checkpointer, RETRY_INTERVAL};
 use self::commit::Committer;
 pub(crate) use self::commit::remove_unused_file;
 use self::compaction::{Compactor, apply_merge};
+use self::eviction::{EvictionContext, Evictor};
+use self::idle_scrub::IdleScrubber;
 use self::inventory::Inventory;
 pub use self::job::{Completion, Job, JobClass, JobContext, TransferInfo};
 use self::job::{Outcome, ScrubResult, Task};
@@ -48,7 +55,7 @@ pub(crate) use self::staging::build_staged_entry;
 use crate::disk::{DiskPace, PaceSuspension};
 use crate::outbox::Outbox;
 use crate::pages::{Entry, Merge, MergeResult, PageError, WrittenFile};
-use crate::{StorageError, StorageOptions};
+use crate::{IdleIndex, StorageError, StorageOptions};
 
 /// The space, in segments, for which a commit happens before the running work has ended.
 const UNUSED_SEGMENT_COUNT: u64 = 32;
@@ -78,6 +85,8 @@ pub struct Engine {
     pub checkpointer: Checkpointer,
     compactor: Compactor,
     scrubber: Scrubber,
+    idle_scrubber: IdleScrubber,
+    evictor: Evictor,
     stages: IdleStages,
     is_removing: bool,
     /// Shared by all paced jobs but the scrub, for which no checkpoint waits.
@@ -117,6 +126,8 @@ impl Engine {
             committer,
             compactor,
             scrubber: Scrubber::new(replica),
+            idle_scrubber: IdleScrubber::default(),
+            evictor: Evictor::default(),
             stages: IdleStages::new(),
             is_removing: false,
             pace_suspension: PaceSuspension::default(),
@@ -129,6 +140,15 @@ impl Engine {
             next_probe: None,
             options,
         }
+    }
+
+    pub fn get_index(&self) -> &Arc<IdleIndex> {
+        &self.inventory.index
+    }
+
+    /// Reports the accepted connections. The log of an owner on any other may leave memory.
+    pub fn set_open_connections(&mut self, connections: BTreeSet<ConnectionId>) {
+        self.evictor.open_connections = Some(connections);
     }
 
     /// Returns the disk space that folding the WAL and the tails can take.
@@ -148,7 +168,10 @@ impl Engine {
 
     /// Returns the time before which superseded bytes have left the page store.
     pub fn get_erased_time(&self) -> Duration {
-        self.compactor.eraser.completed_start_time
+        self.compactor
+            .eraser
+            .completed_start_time
+            .min(self.compactor.idle_eraser.completed_start_time)
     }
 
     pub fn get_disk_error(&self) -> Option<String> {
@@ -225,6 +248,7 @@ impl Engine {
         now: Duration,
     ) -> Option<Job> {
         self.attach_layers(outbox);
+        self.inventory.end_borrows();
         let is_awaited = self.compactor.delays_folds()
             || self.needs_space_soon(outbox)
             || self.compute_allowed_share(outbox) < 1.0;
@@ -239,7 +263,7 @@ impl Engine {
             .or_else(|| self.take_merges(replica, outbox, free_disk_bytes, now));
         if let Some((task, pace)) = reading_task {
             let suspension = match task {
-                Task::Scrub(_) => PaceSuspension::default(),
+                Task::Scrub(_) | Task::IndexScrub(_) => PaceSuspension::default(),
                 _ => self.pace_suspension.clone(),
             };
             let pace = pace.map(|pace| (pace, suspension));
@@ -247,6 +271,7 @@ impl Engine {
         }
         let (task, pace) = (self.take_removal(outbox))
             .or_else(|| self.take_folds(replica, outbox, now))
+            .or_else(|| self.take_index_task(replica, outbox, now))
             .or_else(|| {
                 Some((self.take_commit(outbox, now)?, self.select_pace(outbox, COMMIT_BYTES_PER_S)))
             })?;
@@ -258,7 +283,55 @@ impl Engine {
         Some(Task::Probe(id, self.inventory.get_entry(id).cloned().unwrap_or_default()))
     }
 
+    fn take_index_task(
+        &mut self,
+        replica: &mut Replica,
+        outbox: &Outbox,
+        now: Duration,
+    ) -> Option<(Task, DiskPace)> {
+        let (allowed_share, spare_disk_bytes) =
+            (self.compute_allowed_share(outbox), outbox.spare_disk_bytes);
+        let Self { inventory, compactor, evictor, options, .. } = self;
+        if evictor.needs_checkpoint(replica, options) {
+            self.checkpointer.retry_soon();
+        }
+        let context = EvictionContext {
+            replica,
+            inventory,
+            compactor,
+            options,
+            allowed_share,
+            spare_disk_bytes,
+        };
+        let task = evictor.take_task(context, now);
+        inventory.has_pending_run = evictor.has_pending_entries();
+        Some((Task::Index(task?.into()), DiskPace::from_rate(options.repair_bytes_per_s.get())))
+    }
+
+    /// The entries in memory and those of the index take turns.
     fn take_scrub(&mut self, replica: &Replica, now: Duration) -> Option<(Task, Option<DiskPace>)> {
+        if self.scrubber.is_running {
+            return None;
+        }
+        let take_idle = |engine: &mut Self| {
+            let step = engine.idle_scrubber.take_step(&engine.inventory, &engine.options, now)?;
+            engine.scrubber.is_running = true;
+            let pace = DiskPace::from_rate(engine.options.scrub_bytes_per_s);
+            Some((Task::IndexScrub(step.into()), Some(pace)))
+        };
+        let task = match self.idle_scrubber.has_next_turn {
+            true => take_idle(self).or_else(|| self.take_resident_scrub(replica, now)),
+            false => self.take_resident_scrub(replica, now).or_else(|| take_idle(self)),
+        }?;
+        self.idle_scrubber.has_next_turn = matches!(task.0, Task::Scrub(_));
+        Some(task)
+    }
+
+    fn take_resident_scrub(
+        &mut self,
+        replica: &Replica,
+        now: Duration,
+    ) -> Option<(Task, Option<DiskPace>)> {
         let Self { scrubber, inventory, options, .. } = self;
         let entries = (scrubber.take_mismatch_check(replica, inventory, now))
             .or_else(|| scrubber.take_entries(replica, inventory, options, now))?;
@@ -474,6 +547,18 @@ impl Engine {
                 }
             }
             Outcome::Remove => self.is_removing = false,
+            Outcome::Index(outcome) => {
+                self.evictor.complete_task(*outcome, &mut self.inventory, &mut self.compactor)
+            }
+            Outcome::IndexScrub(step) => {
+                let entries = self.idle_scrubber.complete_step(*step, &self.inventory);
+                let pace = DiskPace::from_rate(self.options.scrub_bytes_per_s);
+                self.reads.push_back(Job {
+                    task: Task::Scrub(entries),
+                    _guard: Some(self.inventory.take_guard()),
+                    pace: Some((pace, PaceSuspension::default())),
+                });
+            }
             Outcome::Scrub(results) => {
                 self.scrubber.is_running = false;
                 results.into_iter().for_each(|result| self.complete_scrub(result, replica, now));
@@ -517,6 +602,13 @@ impl Engine {
     fn complete_scrub(&mut self, result: ScrubResult, replica: &mut Replica, now: Duration) {
         let ScrubResult { scrubbed, layers, tail } = result;
         let (id, copy_number) = (scrubbed.database, scrubbed.entry.copy_number);
+        // It needs no lookup in the index.
+        if layers.is_ok()
+            && self.inventory.get_resident_entry(id).is_none()
+            && !scrubbed.was_damaged
+        {
+            return;
+        }
         let current = self.inventory.get_entry(id);
         if let Err(StorageError::Damaged(reason)) = tail
             && current

@@ -60,6 +60,7 @@ impl OpenStore {
         let listed = directory.list()?.into_iter().filter_map(|name| {
             FileId::parse(&name).map(|file| file.number).or_else(|| parse_catalog_name(&name))
         });
+        let listed = listed.chain(root.runs.iter().map(|run| run.number));
         let numbers = listed.chain(files.iter().map(|file| file.id.number));
         let last_file_number = numbers.fold(root.catalog.get_number(), u64::max);
         let damaged_copy_count = root_files.damaged_count + u64::from(catalog.has_damaged_copy);

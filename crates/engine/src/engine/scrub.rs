@@ -98,7 +98,8 @@ pub(super) struct Scrubber {
 
 impl Scrubber {
     pub fn new(replica: &Replica) -> Self {
-        let mismatched = replica.iter_logs(None).filter(|(_, log)| has_refutable_mismatch(log));
+        let mismatched =
+            replica.iter_resident_logs(None).filter(|(_, log)| has_refutable_mismatch(log));
         let mismatch_checks = mismatched.map(|(id, _)| (Duration::ZERO, id)).collect();
         Self { mismatch_checks, ..Self::default() }
     }

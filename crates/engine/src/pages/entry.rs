@@ -8,11 +8,11 @@
 
 use std::ops::Range;
 
-use pagegate_protocol::{Generation, LogState, MAX_FILE_SIZE, Position, count_pages};
-use pagegate_replication::replica::PageCondition;
+use pagegate_protocol::{Generation, LogState, MAX_FILE_SIZE, Position, Record, count_pages};
+use pagegate_replication::replica::{BasePages, Log, PageCondition};
 use serde::{Deserialize, Serialize};
 
-use super::Extent;
+use super::{Extent, FileKind};
 
 /// No node counts this far, so a larger LSN or number is damage, and a smaller one cannot overflow.
 pub(crate) const MAX_COUNTER: u64 = u64::MAX / 2;
@@ -70,6 +70,18 @@ pub(crate) struct Entry {
 }
 
 impl Entry {
+    /// Returns whether the log has neither a record nor a promise.
+    pub fn is_empty(&self) -> bool {
+        (self.promised, self.base.head) == Default::default() && self.tail.is_empty()
+    }
+
+    /// Returns the log, given the `records` of its tail.
+    pub fn restore_log(&self, records: Vec<Record>) -> Log {
+        let (condition, is_unconfirmed) = (self.condition, self.is_unconfirmed);
+        let pages = BasePages { condition, is_unconfirmed, ..BasePages::default() };
+        Log::restore(self.promised, self.base.clone(), pages, records, self.durable_index)
+    }
+
     pub fn iter_extents(&self) -> impl Iterator<Item = &Extent> + Clone {
         let layers = self.layers.iter().map(|layer| &layer.extent);
         layers.chain(self.tail.iter().map(|tail| &tail.extent))
@@ -93,7 +105,9 @@ impl Entry {
     pub fn is_well_formed(&self) -> bool {
         const MAX_EXTENT_END: u64 = 1 << 40;
         let is_in_range = |extent: &Extent| {
-            extent.file.number <= MAX_COUNTER && extent.offset.max(extent.length) < MAX_EXTENT_END
+            matches!(extent.file.kind, FileKind::Segment | FileKind::Tail)
+                && extent.file.number <= MAX_COUNTER
+                && extent.offset.max(extent.length) < MAX_EXTENT_END
         };
         self.end_lsn.max(self.base.head.position.index) <= MAX_COUNTER
             && self.base.file_size <= MAX_FILE_SIZE

@@ -16,6 +16,9 @@ pub(crate) enum FileKind {
     Segment,
     /// Holds records that are not folded.
     Tail,
+    /// The two copies of a run of the index. No extent refers to them.
+    IndexA,
+    IndexB,
 }
 
 impl FileKind {
@@ -23,6 +26,8 @@ impl FileKind {
         match self {
             Self::Segment => "segment-",
             Self::Tail => "tail-",
+            Self::IndexA => "index-a-",
+            Self::IndexB => "index-b-",
         }
     }
 }
@@ -36,9 +41,11 @@ pub(crate) struct FileId {
 
 impl FileId {
     pub fn parse(name: &str) -> Option<Self> {
-        [FileKind::Segment, FileKind::Tail].into_iter().find_map(|kind| {
-            Some(Self { kind, number: parse_file_number(name, kind.get_prefix())? })
-        })
+        [FileKind::Segment, FileKind::Tail, FileKind::IndexA, FileKind::IndexB]
+            .into_iter()
+            .find_map(|kind| {
+                Some(Self { kind, number: parse_file_number(name, kind.get_prefix())? })
+            })
     }
 }
 

@@ -25,9 +25,6 @@ const HOT_INTERIOR_COUNT: usize = 128;
 const HOT_RECENT_COUNT: usize = 48;
 /// The size after which `read_changes` starts another patch list.
 const LIST_BYTES: usize = 256 << 10;
-/// The memory for the indexes of the databases that are being read. One takes 24 bytes for each
-/// page, so this covers about 20 GiB of them. Checkpoints and merges do not use the cache.
-const INDEX_CACHE_BYTES: u64 = 128 << 20;
 
 #[derive(Clone)]
 struct IndexWeighter;
@@ -38,12 +35,23 @@ impl Weighter<Extent, Arc<LayerIndex>> for IndexWeighter {
     }
 }
 
+/// The indexes of the databases that are being read. Checkpoints and merges do not use it.
 pub(crate) struct IndexCache(Cache<Extent, Arc<LayerIndex>, IndexWeighter>);
 
 impl Default for IndexCache {
     fn default() -> Self {
+        Self::new(crate::StorageOptions::default().layer_cache_bytes)
+    }
+}
+
+impl IndexCache {
+    pub fn new(capacity_bytes: u64) -> Self {
         // A low estimate of the item count gives few cache shards, each large enough for any index.
-        Self(Cache::with_weighter(256, INDEX_CACHE_BYTES, IndexWeighter))
+        Self(Cache::with_weighter((capacity_bytes >> 19) as usize, capacity_bytes, IndexWeighter))
+    }
+
+    pub fn count_bytes(&self) -> u64 {
+        self.0.weight()
     }
 }
 

@@ -1,5 +1,6 @@
 //! The databases of a replica, divided into partitions that threads can change at the same time.
 
+mod idle;
 mod saved_heads;
 mod wake_index;
 
@@ -11,6 +12,8 @@ use std::sync::Arc;
 use foldhash::HashMap;
 use pagegate_protocol::{ClusterMap, DatabaseId, Position, ShardId, WakeTime};
 
+use self::idle::IdleDatabases;
+pub use self::idle::IdleLogs;
 use self::saved_heads::SavedHead;
 use self::wake_index::WakeIndex;
 use super::database::Database;
@@ -82,7 +85,7 @@ impl LogPartition {
     }
 }
 
-/// A map in the order of the identifiers. A new database is in partition 0.
+/// A map in the order of the identifiers. A new database is in partition 0, and an [idle] one in none.
 #[derive(Clone, Debug)]
 pub(super) struct Databases {
     partition_indexes: BTreeMap<DatabaseId, usize>,
@@ -91,6 +94,7 @@ pub(super) struct Databases {
     lent_count: usize,
     lag_counts: ShardLagCounts,
     wake_index: WakeIndex,
+    idle: IdleDatabases,
     /// The database that was last borrowed for a change, with its part of `lag_counts` and its head.
     /// Only it can differ from those counts and from `wake_index`, or be dirty and not listed.
     unrecorded: Option<(DatabaseId, (LagCounts, Position))>,
@@ -107,14 +111,23 @@ impl Databases {
             partitions: vec![LogPartition::default()],
             lent_count: 0,
             lag_counts: ShardLagCounts::new(map.clone()),
-            wake_index: WakeIndex::new(map),
+            wake_index: WakeIndex::new(map.clone()),
+            idle: IdleDatabases::new(map),
             unrecorded: None,
             pause_number: 0,
         }
     }
 
     pub fn len(&self) -> usize {
+        self.count_resident() + self.idle.count
+    }
+
+    fn count_resident(&self) -> usize {
         self.partition_indexes.len()
+    }
+
+    fn is_resident(&self, id: &DatabaseId) -> bool {
+        self.find_partition(id).is_some()
     }
 
     fn assert_complete(&self) {
@@ -122,13 +135,17 @@ impl Databases {
     }
 
     pub fn get(&self, id: &DatabaseId) -> Option<&Box<Database>> {
+        self.get_resident(id).or_else(|| self.idle.borrow(*id))
+    }
+
+    fn get_resident(&self, id: &DatabaseId) -> Option<&Box<Database>> {
         self.assert_complete();
         self.partitions.iter().find_map(|it| it.entries.get(id)).map(|entry| &entry.database)
     }
 
     pub fn get_mut(&mut self, id: &DatabaseId) -> Option<&mut Box<Database>> {
-        self.assert_complete();
         self.record_last_change();
+        self.load_database(*id);
         let Entry { database, saved_head, .. } =
             self.partitions.iter_mut().find_map(|it| it.entries.get_mut(id))?;
         saved_head.save(self.pause_number, &database.log);
@@ -138,6 +155,7 @@ impl Databases {
     }
 
     fn record_last_change(&mut self) {
+        self.idle.end_borrows();
         if let Some((id, old)) = self.unrecorded.take() {
             let is_found = self
                 .partitions
@@ -161,33 +179,39 @@ impl Databases {
         id: DatabaseId,
         create_database: impl FnOnce() -> Box<Database>,
     ) -> &mut Box<Database> {
-        if self.find_partition(&id).is_none() {
-            let entry = Entry {
-                database: create_database(),
-                is_listed: false,
-                saved_head: SavedHead::default(),
-            };
-            self.partitions[0].entries.insert(id, entry);
-            self.partition_indexes.insert(id, 0);
+        if !self.load_database(id) {
+            self.insert_resident(create_database(), SavedHead::default());
         }
         self.get_mut(&id).expect("it was inserted above")
     }
 
-    pub fn remove(&mut self, id: &DatabaseId) -> Option<Box<Database>> {
+    fn insert_resident(&mut self, database: Box<Database>, saved_head: SavedHead) {
+        self.partition_indexes.insert(database.id, 0);
+        self.partitions[0]
+            .entries
+            .insert(database.id, Entry { database, is_listed: false, saved_head });
+    }
+
+    fn remove_resident(&mut self, id: &DatabaseId) -> Option<Box<Database>> {
         self.assert_complete();
         self.record_last_change();
         let index = self.partition_indexes.remove(id)?;
         let database = self.partitions[index].entries.remove(id)?.database;
-        self.wake_index.set_time(*id, None);
         assert!(database.catch_up.is_none(), "the lagging database {id} was removed");
         Some(database)
+    }
+
+    /// [`IdleLogs`] must not have the database, which would otherwise return.
+    pub fn remove(&mut self, id: &DatabaseId) -> Option<Box<Database>> {
+        self.remove_resident(id).inspect(|_| self.wake_index.set_time(*id, None))
     }
 
     pub fn values(&self) -> impl Iterator<Item = &Box<Database>> {
         self.range(..).map(|(_, database)| database)
     }
 
-    pub fn range(
+    /// Like [`Self::range`], for the databases in memory.
+    pub fn iter_resident(
         &self,
         ids: impl RangeBounds<DatabaseId>,
     ) -> impl Iterator<Item = (&DatabaseId, &Box<Database>)> {
@@ -196,8 +220,8 @@ impl Databases {
         indexes.map(|(id, index)| (id, &self.partitions[*index].entries[id].database))
     }
 
-    /// Calls `update` on each database within `ids`, in their order.
-    pub fn update_range(
+    /// Like [`Self::update_range`], for the databases in memory.
+    pub fn update_resident(
         &mut self,
         ids: impl RangeBounds<DatabaseId>,
         mut update: impl FnMut(&mut Box<Database>),
@@ -235,7 +259,7 @@ impl Databases {
         }
         debug_assert_eq!(
             dirty_ids.len(),
-            self.values().filter(|it| it.dirty_since.is_some()).count()
+            self.iter_resident(..).filter(|(_, it)| it.dirty_since.is_some()).count()
         );
         dirty_ids
     }

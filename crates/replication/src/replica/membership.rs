@@ -81,7 +81,7 @@ impl Replica {
             let (old, new) = (self.map.get_config(id), map.get_config(id));
             if old != new && (self.shards.contains_key(&id) || new.contains(self.node)) {
                 peers.extend(old.iter_nodes().chain(new.iter_nodes()));
-                let databases = self.databases.range(map.get_id_range(id));
+                let databases = self.databases.iter_resident(map.get_id_range(id));
                 owners.extend(databases.filter_map(|(_, state)| state.get_owner_connection()));
                 changed.push(id);
             }
@@ -89,7 +89,8 @@ impl Replica {
         // An idle owner asks for no map, and could miss the moves of all the nodes that it knows.
         let has_moved = |old: &NodeInfo| map.get_node(old.id).is_some_and(|new| new != old);
         if self.map.nodes.iter().any(has_moved) {
-            owners.extend(self.databases.values().filter_map(|state| state.get_owner_connection()));
+            let databases = self.databases.iter_resident(..);
+            owners.extend(databases.filter_map(|(_, state)| state.get_owner_connection()));
         }
         let difference = self.membership.recent_maps.build_difference(&map);
         self.membership.last_difference = difference.as_ref().map(MapDifference::strip_access);
@@ -114,7 +115,7 @@ impl Replica {
         for id in changed {
             self.update_shard(id, output, |shard, context| {
                 shard.reconcile_record(context);
-                for (_, database) in context.databases.range(context.ids.clone()) {
+                for (_, database) in context.databases.iter_resident(context.ids.clone()) {
                     database.acknowledge(shard.get_vote(), context.output);
                 }
                 if shard.is_waiting_for_peers() {
@@ -171,7 +172,7 @@ impl Replica {
         if self.membership.retired.remove(&id).is_some() {
             count_branch("membership: rejoined with retired logs");
         }
-        let databases = self.databases.range(self.map.get_id_range(id));
+        let databases = self.databases.iter_resident(self.map.get_id_range(id));
         let damaged = databases.filter(|(_, database)| database.log.pages.is_damaged());
         for id in damaged.map(|(id, _)| *id).collect::<Vec<_>>() {
             self.report_damage(id);
@@ -181,11 +182,13 @@ impl Replica {
     fn leave_shard(&mut self, id: ShardId) {
         count_branch("membership: shard left");
         self.shards.remove(&id);
-        self.databases.update_range(self.map.get_id_range(id), |database| {
+        self.databases.update_resident(self.map.get_id_range(id), |database| {
             self.copies.cancel(database);
             database.clear_owner();
-            self.membership.retired.entry(id).or_default();
         });
+        if self.databases.range(self.map.get_id_range(id)).next().is_some() {
+            self.membership.retired.entry(id).or_default();
+        }
     }
 
     /// Retires the shard of a log that was found on disk, unless this node is a member.

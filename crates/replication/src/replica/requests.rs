@@ -480,11 +480,11 @@ impl Replica {
             ListPage::After(id) => Bound::Excluded(id.clamp(first, last)),
         };
         // Other namespaces affect neither the length of the page nor its cursor.
-        let range = self.databases.range((start, Bound::Included(last)));
-        let mut remaining = range.filter(|(id, _)| id.get_namespace() == namespace);
+        let named = self.databases.iter_named((shard, prefix), (start, Bound::Included(last)));
+        let mut remaining = named.filter(|database| database.id.get_namespace() == namespace);
         let mut last_id = None;
-        for (id, database) in remaining.by_ref().take(self.page_length) {
-            last_id = Some(id.to_cursor());
+        for database in remaining.by_ref().take(self.page_length) {
+            last_id = Some(database.id.to_cursor());
             if !database.is_recovered() {
                 return Err(CATCHING_UP.into());
             }

@@ -168,14 +168,16 @@ impl Simulation {
             return Err("it recovers to other logs");
         }
         let context = JobContext::new(disk);
-        for step in 0..=copy.get_replica().count_logs() as u32 {
+        // The scrub of the index takes two jobs for each step, and turns with that of the other logs.
+        let jobs_per_step = if copy.get_index().is_empty() { 1 } else { 3 };
+        for step in 0..jobs_per_step * (copy.get_replica().count_logs() as u32 + 1) {
             let now = Duration::from_secs(3600) * step;
             if let Some(job) = std::iter::from_fn(|| copy.take_job(now)).find(|job| job.is_scrub())
             {
                 copy.complete_job(job.run(&context, |_, _| ()).expect("a scrub has no fsync"), now);
             }
         }
-        if copy.get_status().damage_count == 0 {
+        if copy.get_status().damage_count == 0 && !copy.get_index().has_damaged_copy() {
             Ok(())
         } else {
             Err("a start or a scrub finds damage")

@@ -271,6 +271,11 @@ impl Simulation {
             process.started_scrub_count += u64::from(job.is_scrub());
             scheduled.push((self.profile.max_job_delay, DiskWork::RunJob(Box::new(job))));
         }
+        if process.node.get_index().get_failure().is_some() {
+            count_branch("process: exited because an idle entry is lost");
+            self.restart_node_later(node, Termination::Crash);
+            return Some(result);
+        }
         if !process.is_committing && process.commit_loop.exchange_group(&mut process.node, now) {
             process.is_committing = true;
             let capture = || LogMarks::capture(node, process.node.get_replica());
@@ -318,11 +323,12 @@ impl Simulation {
                 });
             }
         }
-        let connection_count = self.network.count_connections(node);
+        let connections = self.network.list_connections(node);
         let unread_peers = self.list_unread_peers(node);
         self.update_node(node, |core, now| {
             core.record_pending_input(|peer| unread_peers.contains(&(peer.0 as usize)), now);
-            core.set_connection_count(connection_count);
+            core.set_connection_count(connections.len());
+            core.set_open_connections(connections);
             core.tick(free_bytes, now)
         });
     }

@@ -65,6 +65,10 @@ fn get_detection(bug: Bug) -> (&'static str, Option<fn()>) {
         Bug::PrefetchWithinBatch => {
             ("stale page", Some(prefetches::a_copy_never_ends_within_a_batch))
         }
+        Bug::IdleLogIsAbsent => (LOST_WRITE, None),
+        Bug::EvictChangedLog => ("too few copies", None),
+        Bug::OldestRunWins => ("stale entry", Some(crate::idle_logs::an_idle_log_survives_a_power_loss_without_returning_to_memory)),
+        Bug::DropEmptyEntryEarly => ("stale entry", Some(crate::idle_logs::a_removed_log_does_not_return_from_an_older_run)),
         Bug::ResendDifferentBytes => ("resend differs", None),
         Bug::IgnoreLostReply => {
             ("no progress", Some(flow_control::only_a_lost_record_is_sent_again))
@@ -184,6 +188,7 @@ fn is_detected(bug: Bug) -> bool {
         let options = RunOptions {
             bug: Some(bug),
             has_points: expected == WRONG_POINT,
+            evicts_logs: matches!(bug, Bug::IdleLogIsAbsent | Bug::EvictChangedLog),
             ..RunOptions::default()
         };
         let mut failures = (0..MAX_SEED_COUNT).flat_map(|seed| run_seed(seed, options).failures);

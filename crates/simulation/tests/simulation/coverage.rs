@@ -38,6 +38,10 @@ fn the_fixed_seeds_pass_and_reach_every_fault_and_branch() {
     let wake_report = run_seeds(0..100, options, |_| ());
     assert!(wake_report.failures.is_empty(), "{wake_report}");
     report.branch_counts.extend(wake_report.branch_counts);
+    let idle_report =
+        run_seeds(0..150, RunOptions { evicts_logs: true, ..RunOptions::default() }, |_| ());
+    assert!(idle_report.failures.is_empty(), "{idle_report}");
+    report.branch_counts.extend(idle_report.branch_counts);
 
     // Fewer than one seed in 300 reaches the branches of these scenarios.
     flushing::a_large_batch_is_atomic_across_checkpoints_and_power_loss();
@@ -52,6 +56,8 @@ fn the_fixed_seeds_pass_and_reach_every_fault_and_branch() {
     prefetches::changes_beyond_one_reply_are_removed_from_the_copy();
     prefetches::an_open_reads_the_changes_from_another_replica_if_the_first_fails();
     crate::staged_copies::a_copy_whose_files_cannot_be_written_starts_again();
+    crate::idle_logs::a_lost_entry_is_lost_state_and_returns_from_the_peers();
+    crate::idle_logs::a_deleted_database_stays_deleted_and_frees_its_pages();
     page_store::the_scrub_rewrites_a_damaged_tail_from_memory();
     page_store::a_tail_that_is_damaged_at_a_start_is_lost_state();
     page_store::a_delete_ends_the_damage_of_a_database_that_no_node_has_intact();

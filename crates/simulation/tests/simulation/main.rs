@@ -18,6 +18,7 @@ mod flow_control;
 mod flushing;
 mod gray_nodes;
 mod histories;
+mod idle_logs;
 mod idle_tails;
 mod losses;
 mod membership;

@@ -16,6 +16,8 @@ mod connections;
 mod controller;
 mod faults;
 mod group_commit;
+mod lookups;
+mod memory;
 mod monitor;
 mod peers;
 mod read_pauses;
@@ -50,8 +52,8 @@ use self::faults::Faults;
 use self::threads::run_blocking;
 use self::workers::JobQueues;
 use crate::{
-    Directory, DirectoryDisk, Identity, Node, NodeError, PathCheck, SharedNode, StorageOptions,
-    Urgency, recover_node, standby,
+    Directory, DirectoryDisk, Identity, IdleIndex, JobContext, Node, NodeError, PathCheck,
+    SharedNode, StorageOptions, Urgency, recover_node, standby,
 };
 
 /// A start exchanges about 20 messages for each shard, and passing the node's lock on takes longer than
@@ -81,6 +83,10 @@ struct Server {
     peer_batch_length: usize,
     disk: Arc<DirectoryDisk>,
     directory: Directory,
+    context: JobContext,
+    index: Arc<IdleIndex>,
+    /// See [`StorageOptions::memory_bytes`].
+    memory_bytes: u64,
     path_check: PathCheck,
     /// Ends the server, so that the node goes into standby.
     suspension: Notify,
@@ -178,8 +184,11 @@ pub(crate) struct ServerOptions {
 impl ServerOptions {
     /// Also checks the credential, before the node touches its data directory.
     pub fn from_config(config: &NodeConfig) -> Result<Self, NodeError> {
-        let storage = StorageOptions::from_table(config.storage.clone().unwrap_or_default())
-            .map_err(NodeError::Options)?;
+        let storage = StorageOptions::from_table(
+            config.storage.clone().unwrap_or_default(),
+            pagegate_metrics::read_memory_limit_bytes(),
+        )
+        .map_err(NodeError::Options)?;
         let controller =
             ControllerOptions::from_table(config.controller.clone().unwrap_or_default())
                 .map_err(NodeError::ControllerOptions)?;
@@ -232,6 +241,9 @@ pub(crate) async fn run_server(
         Arc::new(CommitThreads::spawn(connection_limit).map_err(NodeError::Threads)?);
     let server = Arc::new_cyclic(|this| Server {
         this: this.clone(),
+        context: threads::create_job_context(this.clone(), directory.clone(), options),
+        index: node.get_index().clone(),
+        memory_bytes: options.memory_bytes,
         urgency: Mutex::new(node.get_urgency()),
         clients: access::ConnectedClients::new(node.get_map().access.clone()),
         node: SharedNode::new(node, |block| run_blocking(block)),
@@ -241,7 +253,7 @@ pub(crate) async fn run_server(
         jobs: JobQueues::new(),
         transfers: transfers::Transfers::new(options.repair_bytes_per_s),
         undecided_logs,
-        replies: Default::default(),
+        replies: replies::ReplyQueues::new(options.reply_queue_bytes as usize),
         peers: RwLock::default(),
         peer_batch_length: (config.shard_count / PEER_BATCH_DIVISOR).max(1) as usize,
         disk,

@@ -189,6 +189,7 @@ fn render_metrics(server: &Server, health: &HealthSummary) -> String {
     ] {
         exposition.add_counter(name, help, value);
     }
+    super::memory::add_memory_metrics(server, &mut exposition);
     let (frame_count, frame_interval) = server.monitor.acceptor.get_frame_statistics();
     exposition.add_counter("frames", "Frames received on accepted connections", frame_count);
     let help = "The interval that hosts are asked to keep between two frames";

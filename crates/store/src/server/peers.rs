@@ -96,6 +96,7 @@ fn connect_peers<'a>(
                     };
                     if !batch.is_empty() && (batch.len() >= max_length || replies.peek().is_none())
                     {
+                        super::lookups::prefetch_for_replies(&server, &batch);
                         server.update_node(|node, now| {
                             batch.drain(..).for_each(|reply| node.handle_reply(peer, reply, now))
                         });

@@ -2,7 +2,7 @@
 //!
 //! The bounds apply before a request is read or a reply is built, so no reply is dropped for them.
 
-use std::collections::HashMap;
+use std::collections::{BTreeSet, HashMap};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
@@ -12,10 +12,6 @@ use pagegate_transport::SendQueue;
 use parking_lot::RwLock;
 use tokio::sync::Semaphore;
 
-const MAX_CONNECTION_BYTES: usize = 256 << 20;
-/// Above this total, only the connections below `RESERVED_CONNECTION_BYTES` are served. Clients
-/// that do not read their replies thus cannot stop those that do.
-const MAX_NODE_BYTES: usize = 512 << 20;
 const RESERVED_CONNECTION_BYTES: usize = 64 << 10;
 /// The slices of transfers that are being read or sent for one connection, at each pace.
 pub(super) const MAX_SLICE_COUNT: usize = 3;
@@ -54,14 +50,29 @@ impl Drop for Reservation {
     }
 }
 
-#[derive(Default)]
 pub(super) struct ReplyQueues {
+    /// One connection may take half of this. Above it in total, only the connections below
+    /// `RESERVED_CONNECTION_BYTES` are served. Clients that do not read their replies thus cannot stop
+    /// those that do.
+    max_bytes: usize,
     queues: RwLock<HashMap<ConnectionId, Arc<ReplyQueue>>>,
     /// The total at the last [`Self::update_total`], plus everything added since.
     total_bytes: AtomicUsize,
 }
 
 impl ReplyQueues {
+    pub fn new(max_bytes: usize) -> Self {
+        Self { max_bytes, queues: RwLock::default(), total_bytes: AtomicUsize::new(0) }
+    }
+
+    pub fn count_bytes(&self) -> usize {
+        self.total_bytes.load(Relaxed)
+    }
+
+    pub fn list_connections(&self) -> BTreeSet<ConnectionId> {
+        self.queues.read().keys().copied().collect()
+    }
+
     pub fn insert(&self, id: ConnectionId, role: Role) -> Arc<ReplyQueue> {
         let queue = Arc::new(ReplyQueue::new(role));
         self.queues.write().insert(id, queue.clone());
@@ -101,9 +112,9 @@ impl ReplyQueues {
 
     /// Returns whether the connection of `queue` must get no more replies for now.
     pub fn is_full(&self, queue: &ReplyQueue) -> bool {
-        let is_node_full = self.total_bytes.load(Relaxed) >= MAX_NODE_BYTES;
+        let is_node_full = self.count_bytes() >= self.max_bytes;
         queue.count_bytes()
-            >= if is_node_full { RESERVED_CONNECTION_BYTES } else { MAX_CONNECTION_BYTES }
+            >= if is_node_full { RESERVED_CONNECTION_BYTES } else { self.max_bytes / 2 }
     }
 }
 
@@ -114,7 +125,8 @@ mod tests {
     #[test]
     fn connections_that_do_not_read_share_one_bound_and_leave_the_others_served() {
         const REPLY_BYTES: usize = 1 << 20;
-        let queues = ReplyQueues::default();
+        const MAX_NODE_BYTES: usize = 512 << 20;
+        let queues = ReplyQueues::new(MAX_NODE_BYTES);
         let stalled: Vec<_> =
             (0..100).map(|id| queues.insert(ConnectionId(id), Role::Host)).collect();
         let mut reservations = Vec::new();

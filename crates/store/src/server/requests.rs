@@ -149,6 +149,7 @@ async fn submit_batch(
     if is_commit && !sender.is_revoked() {
         server.handle_in_partition(id, batch);
     }
+    super::lookups::prefetch_for_requests(server, batch).await;
     while !batch.is_empty() {
         let result = server.update_node(|node, now| {
             if sender.is_revoked() {

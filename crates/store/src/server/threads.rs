@@ -1,6 +1,6 @@
 //! Starts and joins the threads that block: the WAL's, the tick's and those of the jobs.
 
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 use std::thread::{self, JoinHandle};
 use std::time::Duration;
 
@@ -10,7 +10,7 @@ use tokio::runtime::{Handle, RuntimeFlavor};
 use super::group_commit::write_groups;
 use super::workers::{Pool, run_jobs};
 use super::{PanicGuard, Server};
-use crate::{CommitLoop, JobContext, StorageError};
+use crate::{CommitLoop, Directory, JobContext, StorageError, StorageOptions};
 
 /// A tick visits every shard under the node's lock. With tens of thousands of them, a shorter interval
 /// would leave a busy node little time for messages.
@@ -37,6 +37,19 @@ fn spawn_thread(
     thread::Builder::new().name(name.to_owned()).spawn(body).expect("cannot start a thread")
 }
 
+pub(super) fn create_job_context(
+    server: Weak<Server>,
+    directory: Directory,
+    options: &StorageOptions,
+) -> JobContext {
+    let sleep = move |duration| {
+        if server.upgrade().is_some_and(|server| !server.is_stopped()) {
+            thread::sleep(duration);
+        }
+    };
+    JobContext::new(directory).with_sleep(sleep).with_cache_bytes(options.layer_cache_bytes)
+}
+
 /// The current runtime is the general one.
 pub(super) fn spawn_threads(
     server: &Arc<Server>,
@@ -47,16 +60,12 @@ pub(super) fn spawn_threads(
         spawn_thread(server, "store-wal", |server| write_groups(server, commit_loop)),
         spawn_thread(server, "store-tick", move |server| run_ticks(server, reserve_bytes)),
     ];
-    let owner = server.clone();
-    let sleep =
-        move |duration| thread::sleep(if owner.is_stopped() { Duration::ZERO } else { duration });
-    let context = Arc::new(JobContext::new(server.directory.clone()).with_sleep(sleep));
     for pool in Pool::ALL {
         let (name, thread_count) = pool.describe_threads();
         for _ in 0..thread_count {
-            let (context, runtime) = (context.clone(), Handle::current());
+            let runtime = Handle::current();
             threads.push(spawn_thread(server, name, move |server| {
-                run_jobs(server, pool, &context, &runtime)
+                run_jobs(server, pool, &server.context, &runtime)
             }));
         }
     }
@@ -76,12 +85,14 @@ fn run_ticks(server: &Server, reserve_bytes: u64) -> Result<(), StorageError> {
         server.path_check.verify_paths()?;
         let free_disk_bytes = server.directory.refill_reserve(reserve_bytes)?;
         server.replies.update_total();
+        let connections = server.replies.list_connections();
         let shard_count = server.update_node(|node, now| {
             node.set_drops_acks(server.faults.drops_acks());
             let has_input =
                 |peer| server.peers.read().get(&peer).is_some_and(|it| it.has_pending_input());
             node.record_pending_input(has_input, now);
-            node.set_connection_count(server.replies.count_connections());
+            node.set_connection_count(connections.len());
+            node.set_open_connections(connections);
             node.tick(free_disk_bytes, now);
             *server.urgency.lock() = node.get_urgency();
             if node.take_successor_report() {

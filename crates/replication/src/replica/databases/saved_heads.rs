@@ -4,9 +4,11 @@
 
 use std::ops::{Bound, RangeBounds};
 
+use itertools::Itertools;
 use pagegate_protocol::{DatabaseId, Head, Incarnations, ListPage, LogState, ShardConfig, ShardId};
 
 use super::Databases;
+use super::idle::get_bounds;
 use crate::instrumentation::{Bug, has_bug};
 use crate::points::{HeadRequest, HeadViews, PauseId, PauseReply, SavedLog};
 use crate::replica::{Log, Replica};
@@ -34,15 +36,34 @@ impl SavedHead {
 }
 
 impl Databases {
+    /// Like [`Self::range`], but it may omit the logs on disk that have not changed since the pause
+    /// `since_number`. Their saved head is their head.
     fn iter_saved_heads(
         &self,
         ids: impl RangeBounds<DatabaseId>,
+        since_number: u32,
     ) -> impl Iterator<Item = (DatabaseId, &Log, SavedHead)> {
         self.assert_complete();
-        self.partition_indexes.range(ids).map(|(id, index)| {
+        let bounds = get_bounds(&ids);
+        let resident = self.partition_indexes.range(bounds).map(|(id, index)| {
             let entry = &self.partitions[*index].entries[id];
             (*id, &entry.database.log, entry.saved_head)
-        })
+        });
+        let idle =
+            self.idle.iter_logs(bounds, since_number).filter(|(id, _)| !self.is_resident(id));
+        let idle = idle.map(|(id, log)| {
+            let saved = SavedHead { pause_number: self.pause_number, head: log.get_head() };
+            (id, &self.idle.lend(id, log).log, saved)
+        });
+        resident.merge_by(idle, |left, right| left.0 < right.0)
+    }
+
+    /// Returns whether the log `id`, which is in memory, had its current head at the last pause.
+    pub(super) fn has_saved_head(&self, id: DatabaseId) -> bool {
+        let entry = &self.partitions[self.partition_indexes[&id]].entries[&id];
+        let log = &entry.database.log;
+        self.pause_number == 0
+            || entry.saved_head.get_head(self.pause_number, log) == log.get_head()
     }
 }
 
@@ -69,7 +90,7 @@ impl Replica {
 
     /// Returns the head of the log `id` at the last pause.
     pub fn find_saved_head(&self, id: DatabaseId) -> Option<Head> {
-        let (_, log, saved) = self.databases.iter_saved_heads(id..=id).next()?;
+        let (_, log, saved) = self.databases.iter_saved_heads(id..=id, 0).next()?;
         Some(saved.get_head(self.databases.pause_number, log))
     }
 
@@ -98,7 +119,8 @@ impl Replica {
             ListPage::First => Bound::Included(first),
             ListPage::After(id) => Bound::Excluded(id.clamp(first, last)),
         };
-        let mut remaining = self.databases.iter_saved_heads((start, Bound::Included(last)));
+        let mut remaining =
+            self.databases.iter_saved_heads((start, Bound::Included(last)), since_number);
         let (mut logs, mut last_id) = (Vec::new(), None);
         for (database, log, saved) in remaining.by_ref().take(self.page_length) {
             last_id = Some(database);

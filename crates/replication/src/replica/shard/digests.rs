@@ -24,10 +24,10 @@ impl Databases {
         ids: RangeInclusive<DatabaseId>,
         omitted: &[LogSummary],
     ) -> [u128; LEAF_COUNT] {
-        let (leaves, mut digests) = (Leaves::new(&ids), [0_u128; LEAF_COUNT]);
+        let (leaves, mut digests) = (Leaves::new(&ids), self.compute_idle_digests(&ids, omitted));
         let is_omitted =
             |id: &DatabaseId| omitted.binary_search_by_key(id, |it| it.database).is_ok();
-        for (id, database) in self.range(ids).filter(|(id, _)| !is_omitted(id)) {
+        for (id, database) in self.iter_resident(ids).filter(|(id, _)| !is_omitted(id)) {
             let mut summary = database.summarize();
             if has_bug(Bug::DigestWithoutPromise) {
                 summary.promised = summary.head.generation;

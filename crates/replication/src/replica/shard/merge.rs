@@ -216,13 +216,21 @@ impl Shard {
             };
             summaries.values().filter(is_best).count()
         };
-        databases.update_range(ids.clone(), |database| {
-            let (log, leaf) = (&database.log, leaves.get_leaf(database.id));
-            let may_differ =
-                |peer| summaries.get(&peer).is_none_or(|it| it.different_leaves.contains(leaf));
+        let may_differ = |leaf| {
+            let mut peers = self.iter_peers();
+            peers.any(|peer| {
+                summaries.get(&peer).is_none_or(|it| it.different_leaves.contains(leaf))
+            })
+        };
+        for leaf in (0..=u8::MAX).filter(|leaf| may_differ(*leaf)) {
+            databases.load_range(&leaves.get_id_range(leaf));
+        }
+        // The merge of the promises has loaded `best_logs`, and a log on disk has no tail.
+        databases.update_resident(ids.clone(), |database| {
+            let log = &database.log;
             let is_changed = log.get_durable_index() < log.get_head().position.index
                 || best_logs.contains_key(&database.id)
-                || self.iter_peers().any(may_differ);
+                || may_differ(leaves.get_leaf(database.id));
             match &mut database.catch_up {
                 Some(catch_up) if catch_up.required.is_some() => {
                     catch_up.is_settled = count_best_copies(database.id) >= 2;
@@ -262,7 +270,8 @@ fn set_required_ranks(
     now: Duration,
     Context { databases, ids, copies, output, .. }: &mut Context<'_, impl ReplicaOutput>,
 ) {
-    databases.update_range(ids.clone(), |database| {
+    best_logs.keys().for_each(|id| _ = databases.load_database(*id));
+    databases.update_resident(ids.clone(), |database| {
         let best = best_logs.get(&database.id);
         let rank = best.map(|(_, log)| log.head.get_rank()).unwrap_or_default();
         if !is_first_merge {
