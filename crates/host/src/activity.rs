@@ -3,17 +3,24 @@
 //! A call only adds to totals. The idle tracker samples them once a second, and assigns the
 //! difference to the current period. All databases of a process share the periods' boundaries.
 
-use std::sync::LazyLock;
+use std::cmp::Reverse;
 use std::sync::atomic::{AtomicU32, AtomicU64, Ordering::Relaxed};
+use std::sync::{Arc, LazyLock, Weak};
 use std::time::{Duration, Instant};
 
 use pagegate_protocol::DatabaseName;
+use parking_lot::Mutex;
 
 use crate::generation::LocalGeneration;
 use crate::host::Host;
 
 /// A result covers the current period and the previous one.
 const PERIOD: Duration = Duration::from_secs(10);
+
+/// Up to this number of open databases, a ranking samples each. That takes about 0.3 µs for each.
+const MAX_SCAN_COUNT: usize = 2048;
+/// A host with more databases ranks only candidates, unless the caller asks for more than these.
+const CANDIDATE_COUNT: usize = 256;
 
 /// What [`Host::get_busiest_databases`](crate::Host::get_busiest_databases) ranks by.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -96,17 +103,80 @@ impl ActivityHistory {
     }
 }
 
-pub(crate) fn get_period_index() -> u64 {
+fn get_period_index() -> u64 {
     static START_TIME: LazyLock<Instant> = LazyLock::new(Instant::now);
     START_TIME.elapsed().as_secs() / PERIOD.as_secs()
 }
 
 impl LocalGeneration {
-    pub(crate) fn sample_activity(&self, period_index: u64) -> Counts {
+    fn sample_activity(&self, period_index: u64) -> Counts {
         let mut history = self.activity_history.lock();
         let ActivityCounters { byte_count, sql_us, .. } = &self.activity;
         let totals = [self.count_own_commits(), byte_count.load(Relaxed), sql_us.load(Relaxed)];
         history.add_sample(period_index, totals)
+    }
+}
+
+/// Removes all but the `count` samples with the highest `metric_index`, and those where that is 0.
+fn retain_highest<T>(samples: &mut Vec<(Counts, T)>, metric_index: usize, count: usize) {
+    samples.retain(|(counts, _)| counts[metric_index] > 0);
+    if count < samples.len() {
+        samples.select_nth_unstable_by_key(count, |(counts, _)| Reverse(counts[metric_index]));
+        samples.truncate(count);
+    }
+}
+
+/// For each metric, the generations that led when the idle tracker last sampled them.
+#[derive(Default)]
+pub(crate) struct BusiestCandidates(Mutex<[Vec<Weak<LocalGeneration>>; 3]>);
+
+/// The leaders so far in one pass of the idle tracker, for each metric.
+pub(crate) struct CandidateSelection {
+    period_index: u64,
+    samples: [Vec<(Counts, Weak<LocalGeneration>)>; 3],
+}
+
+impl CandidateSelection {
+    /// A generation can be added twice: as an earlier candidate, and by the tracker.
+    const RETAINED_COUNT: usize = 2 * CANDIDATE_COUNT;
+
+    pub fn add_generation(&mut self, generation: &Arc<LocalGeneration>) {
+        let counts = generation.sample_activity(self.period_index);
+        for (index, samples) in self.samples.iter_mut().enumerate().filter(|it| counts[it.0] > 0) {
+            samples.push((counts, Arc::downgrade(generation)));
+            if samples.len() == 4 * Self::RETAINED_COUNT {
+                retain_highest(samples, index, Self::RETAINED_COUNT);
+            }
+        }
+    }
+}
+
+impl BusiestCandidates {
+    fn list_generations(&self, metric_index: usize) -> Vec<Arc<LocalGeneration>> {
+        let mut generations: Vec<_> =
+            self.0.lock()[metric_index].iter().filter_map(Weak::upgrade).collect();
+        generations.retain(|generation| generation.check_running().is_ok());
+        generations
+    }
+
+    /// It starts with the earlier candidates, which a short `idle_timeout` takes from the tracker.
+    pub fn start_selection(&self) -> CandidateSelection {
+        let period_index = get_period_index();
+        let samples = std::array::from_fn(|index| {
+            let generations = self.list_generations(index).into_iter();
+            generations.map(|it| (it.sample_activity(period_index), Arc::downgrade(&it))).collect()
+        });
+        CandidateSelection { period_index, samples }
+    }
+
+    pub fn finish_selection(&self, selection: CandidateSelection) {
+        for (index, mut samples) in selection.samples.into_iter().enumerate() {
+            retain_highest(&mut samples, index, CandidateSelection::RETAINED_COUNT);
+            let mut generations: Vec<_> = samples.into_iter().map(|(_, it)| it).collect();
+            generations.sort_unstable_by_key(Weak::as_ptr);
+            generations.dedup_by_key(|it| it.as_ptr());
+            self.0.lock()[index] = generations;
+        }
     }
 }
 
@@ -120,16 +190,17 @@ impl Host {
         if self.check_not_forked().is_err() {
             return Vec::new();
         }
-        let generations = self.context.registry.list_generations(None);
+        let registry = &self.context.registry;
+        let generations = match count <= CANDIDATE_COUNT && registry.count_names() > MAX_SCAN_COUNT
+        {
+            true => self.busiest_candidates.list_generations(metric as usize),
+            false => registry.list_generations(None),
+        };
         let period_index = get_period_index();
         let samples = generations.iter().map(|it| (it.sample_activity(period_index), it));
-        let mut samples: Vec<_> = samples.filter(|it| it.0[metric as usize] > 0).collect();
-        let get_rank = |(counts, _): &(Counts, _)| std::cmp::Reverse(counts[metric as usize]);
-        if count < samples.len() {
-            samples.select_nth_unstable_by_key(count, get_rank);
-            samples.truncate(count);
-        }
-        samples.sort_by_key(|sample| (get_rank(sample), sample.1.get_name()));
+        let mut samples: Vec<_> = samples.collect();
+        retain_highest(&mut samples, metric as usize, count);
+        samples.sort_by_key(|(counts, it)| (Reverse(counts[metric as usize]), it.get_name()));
         let activities = samples.into_iter().map(|([commit_count, byte_count, sql_us], it)| {
             let (name, sql_time) = (it.get_name().clone(), Duration::from_micros(sql_us));
             DatabaseActivity { name, commit_count, byte_count, sql_time }

@@ -8,6 +8,7 @@ use pagegate_protocol::{DatabaseName, LogState, PAGE_SIZE};
 use pagegate_replication::client::{OpenMode, OpenRequest, StopReason};
 use pagegate_replication::page_copy::PageCopy;
 
+use crate::activity::BusiestCandidates;
 use crate::cache::{LocalFiles, LocalPages, MemoryBudget, PageCache};
 use crate::catalog::{self, DatabaseInfo, DatabaseStatus};
 use crate::config::HostConfig;
@@ -32,6 +33,7 @@ pub struct Host {
     pub(crate) memory: Arc<MemoryBudget>,
     pub(crate) local_files: Arc<LocalFiles>,
     pub(crate) prefetches: Arc<Prefetches>,
+    pub(crate) busiest_candidates: Arc<BusiestCandidates>,
 }
 
 impl Host {
@@ -68,16 +70,23 @@ impl Host {
         local_files.add_patch_memory((config.page_cache_mib << 20) / 8);
         let memory = Arc::new(MemoryBudget::new((config.page_cache_mib << 20) / PAGE_SIZE));
         let prefetch_pacer = PagePacer::new(config.prefetch_mib_per_s).map(Arc::new);
+        let busiest_candidates = Arc::<BusiestCandidates>::default();
         let context = GenerationContext {
             registry: Registry::new(),
-            activations: idle::start_idle_tracker(&runtime.handle),
+            activations: idle::start_idle_tracker(&runtime.handle, busiest_candidates.clone()),
             prefetch_jobs: page_prefetch::start_prefetcher(&runtime.handle, prefetch_pacer.clone()),
             prefetch_pacer,
             miss_latency: Default::default(),
             read_ahead_budget: Default::default(),
             store,
         };
-        Ok(Self { context: Arc::new(context), memory, local_files, prefetches: Arc::default() })
+        Ok(Self {
+            context: Arc::new(context),
+            memory,
+            local_files,
+            prefetches: Arc::default(),
+            busiest_candidates,
+        })
     }
 
     pub fn get_config(&self) -> &HostConfig {

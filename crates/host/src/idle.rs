@@ -1,13 +1,13 @@
 //! Frees the memory of databases that are not in use. It costs no CPU while all are idle.
 
-use std::sync::Weak;
 use std::sync::atomic::Ordering::Relaxed;
+use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use tokio::runtime::Handle;
 use tokio::sync::mpsc;
 
-use crate::activity::get_period_index;
+use crate::activity::BusiestCandidates;
 use crate::generation::{IDLE_MARKER, LocalGeneration};
 
 const TRIM_INTERVAL: Duration = Duration::from_secs(1);
@@ -16,22 +16,34 @@ const TRIM_INTERVAL: Duration = Duration::from_secs(1);
 const MIN_HEAP_TRIM_DATABASE_COUNT: usize = 64;
 
 /// Returns the channel on which a generation reports its first use after it was idle.
-pub(crate) fn start_idle_tracker(runtime: &Handle) -> mpsc::UnboundedSender<Weak<LocalGeneration>> {
+pub(crate) fn start_idle_tracker(
+    runtime: &Handle,
+    candidates: Arc<BusiestCandidates>,
+) -> mpsc::UnboundedSender<Weak<LocalGeneration>> {
     let (activations, receiver) = mpsc::unbounded_channel();
-    runtime.spawn(trim_generations(receiver));
+    runtime.spawn(trim_generations(receiver, candidates));
     activations
 }
 
-async fn trim_generations(mut activations: mpsc::UnboundedReceiver<Weak<LocalGeneration>>) {
+async fn trim_generations(
+    mut activations: mpsc::UnboundedReceiver<Weak<LocalGeneration>>,
+    candidates: Arc<BusiestCandidates>,
+) {
     let (mut generations, mut peak_count) = (Vec::new(), 0);
     while !generations.is_empty() || activations.recv_many(&mut generations, 1).await > 0 {
         tokio::time::sleep(TRIM_INTERVAL).await;
         generations.extend(std::iter::from_fn(|| activations.try_recv().ok()));
         peak_count = generations.len().max(peak_count);
+        let candidates = candidates.clone();
         let trim_task = tokio::task::spawn_blocking(move || {
+            let mut selection = candidates.start_selection();
             generations.retain(|generation| {
-                generation.upgrade().is_some_and(|generation| trim_generation(&generation))
+                generation.upgrade().is_some_and(|generation| {
+                    selection.add_generation(&generation);
+                    trim_generation(&generation)
+                })
             });
+            candidates.finish_selection(selection);
             generations
         });
         generations = trim_task.await.unwrap_or_default();
@@ -57,7 +69,6 @@ fn trim_heap() {
 
 /// Frees what `generation` holds beyond its needs. Returns whether it is still in use.
 fn trim_generation(generation: &LocalGeneration) -> bool {
-    generation.sample_activity(get_period_index());
     let idle_timeout = generation.get_config().idle_timeout;
     let increment = |count: u32| {
         if TRIM_INTERVAL * (count + 1) < idle_timeout { count + 1 } else { IDLE_MARKER }

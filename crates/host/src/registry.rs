@@ -96,6 +96,10 @@ impl<T> Registry<T> {
         }
     }
 
+    pub fn count_names(&self) -> usize {
+        self.state.lock().generations.len()
+    }
+
     pub fn begin_drain(&self) -> DrainGuard<'_, T> {
         self.state.lock().started_drain_count += 1;
         self.drain_started.notify_waiters();

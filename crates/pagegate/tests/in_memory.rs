@@ -1,8 +1,10 @@
 //! The host for unit tests, which needs no other process.
 
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
-use pagegate::{Call, Database, Error, Host, HostConfig, OpenOptions, Outcome, StopReason};
+use pagegate::{
+    ActivityMetric, Call, Database, Error, Host, HostConfig, OpenOptions, Outcome, StopReason,
+};
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
 
@@ -92,4 +94,36 @@ async fn every_other_call_of_a_host_works() {
     assert_eq!(host.list("").await.unwrap().len(), 2);
     assert!(host.render_metrics().contains("pagegate_host_commits"));
     assert_eq!(host.drain(Duration::from_secs(30)).await, []);
+}
+
+#[tokio::test]
+async fn host_with_many_databases_ranks_its_busiest_open_ones_once_each() {
+    let host = Host::create_in_memory();
+    let open = async |index| host.open_or_create(&format!("room/{index}")).await.unwrap();
+    let mut rooms = futures_util::future::join_all((0..2100).map(open)).await;
+    let wait_for_ranking = async |expected: [(&str, u64); 2]| {
+        let deadline = Instant::now() + Duration::from_secs(60);
+        loop {
+            let busiest = host.get_busiest_databases(ActivityMetric::Commits, 2);
+            if busiest.iter().map(|it| (it.name.as_str(), it.commit_count)).eq(expected) {
+                return;
+            }
+            assert!(Instant::now() < deadline, "{busiest:?}");
+            tokio::time::sleep(Duration::from_millis(50)).await;
+        }
+    };
+    let mut calls = Vec::new();
+    for (index, room) in rooms.iter().enumerate() {
+        for version in 1..=[9, 7, 5].get(2099 - index).copied().unwrap_or(1) {
+            calls.push(room.transaction(move |tx| tx.pragma_update(None, "user_version", version)));
+        }
+    }
+    for call in calls {
+        call.durable().await.unwrap();
+    }
+    wait_for_ranking([("room/2099", 9), ("room/2098", 7)]).await;
+    // The next selection finds each candidate twice.
+    tokio::time::sleep(Duration::from_millis(1500)).await;
+    rooms.pop().unwrap().close().await.unwrap();
+    wait_for_ranking([("room/2098", 7), ("room/2097", 5)]).await;
 }
