@@ -127,6 +127,9 @@ def run_engines(
             contextlib.closing(Cluster(Path(directory), "0ms")) as cluster,
         ):
             Path(directory, "workload.json").write_text(json.dumps(workload))
+            # Every call must run for the contents to be equal, so an overload shows as latency.
+            with cluster.config_path.open("a") as config_file:
+                config_file.write('\n[host]\nmax_queue_delay = "60s"\n')
             reports[engine] = run_driver(cluster, [*command, engine], workload["latency"])
             if engine != "memory":
                 cluster.run_command("fault", "latency", "0ms")
