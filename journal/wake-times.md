@@ -18,6 +18,9 @@ Each node has an index ordered by time, and answers one request for all its shar
 | The union of all replies | A lagging member repeats a cleared time until it catches up. |
 | **The names that are in the union of every quorum that has replied** | A durable time is on a member of each quorum, so none is omitted. With three replies, one lagging member adds nothing. |
 
+While a shard moves, a staying member and the joining node are together in every quorum, so they can repeat a name. The simulator's oracle first
+forbade that. Trusting the other two alone would omit a later commit if the host's map is stale.
+
 A false name costs one open, so the list may err only that way. A shard without a quorum is omitted after two seconds, or it would delay every other
 shard's rooms. An empty list is then an error. The simulator's `--wake-times` checks each list against the durable times, under its usual faults: 400 seeds, none failed.
 

@@ -109,6 +109,10 @@ async fn import_takes_the_time_of_its_file() {
     assert_wake_time(&host, "copy", Some(10)).await;
     host.import(&plain_path, "plain").await.unwrap();
     assert_wake_time(&host, "plain", None).await;
+    host.replace(&timed_path, "plain").await.unwrap();
+    assert_wake_time(&host, "plain", Some(10)).await;
+    host.replace(&plain_path, "copy").await.unwrap();
+    assert_wake_time(&host, "copy", None).await;
     host.delete("room").await.unwrap();
     drop(host.open_or_create("room").await.unwrap());
     assert_wake_time(&host, "room", None).await;
