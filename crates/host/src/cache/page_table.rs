@@ -2,7 +2,7 @@
 //!
 //! A lookup misses the CPU's cache once, where a hash table and a list of slots missed it three times
 //! in a row. The table takes 8 bytes for each page up to the highest resident one, which is less than
-//! the index of the local files. See `journal/commit-cache-misses.md`.
+//! the index of the local files. See `journal/host-wake-ups.md`.
 //!
 //! Invariant: `resident_indexes` lists each slot with [`RESIDENT`] once. No other slot has a buffer
 //! or a flag.
