@@ -58,6 +58,13 @@ restarts one node three times, checks 2,000 databases, and lists three prefixes 
 | Names | RSS after a restart, MiB | Until ready, s | `pagegate list PREFIX`, ms | A query, p50 / p99, ms | RSS 95 s after the last was created, MiB |
 |---|--:|--:|--:|--:|--:|
 | 1,000,000, on three cores | 172 | 1.0, 1.3, 1.2 | 56, 47, 50 | 0.31 / 0.45 | 496 |
+| 4,255,686, on three cores that other work shared | 93 to 130 | 11 to 16, with 4.3 to 5.7 of CPU | 94 to 162 | | |
+
+The second row is the directory that a run for ten million had written when I ended it after 440 s. Its nodes were started by hand, six restarts were timed, and no sample was checked. While names were
+created at about 10,000 a second, a node's RSS was 430 MiB and had peaked at 646, and each name cost it about 65 us.
+
+**Memory no longer follows the names, but ten million were not run, and would miss the restart of 5 s:** a start takes about 1.1 us of CPU for each name, on one thread. The RSS that remains after a burst of
+creations is near the goal's limit, and I have not isolated its cause.
 
 ## What remains
 

@@ -5,6 +5,7 @@ mod support;
 mod operations {
     mod certificates;
     mod http;
+    mod idle_databases;
     mod load;
     mod monitoring;
     mod reports;
