@@ -7,6 +7,7 @@
 **Tried.** Each node dropped the chunks at the end of a log at its next checkpoint. That stands for any timeout, since a host or a peer can pause for longer. Of 1,500 simulator seeds, 66 failed, 25 of them with
 a lost durable write: the node has acknowledged those chunks, and hosts and peers rely on them.
 
-**Open.** A node cannot tell a dead importer from a paused one, so a fix needs something that opens such names after a timeout.
+**Open.** A node cannot tell a dead importer from a paused one, so a fix needs something that opens such names after a timeout. A node can now do that as a client
+(`store/src/server/tail_decisions.rs`). What is missing is a timer for logs that end in a chunk, and a simulation of that client, which the simulator does not run.
 
 **Test.** `an_interrupted_import_frees_its_space_by_itself` is expected to fail.

@@ -1,5 +1,7 @@
 # Summaries, and the comparison of logs
 
+A restart now begins with [digests](digests.md), and lists pages only of the logs that differ.
+
 ## Problem
 
 A summary listed every name that a shard had ever had, in one message. At 320,000 deleted names it exceeded the frame limit, was dropped,

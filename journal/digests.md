@@ -32,6 +32,12 @@ A shard with at most 16 logs is listed at once. After the merge, only the listed
 
 A recovering shard merges again only to lower a rank that no peer has any more. With over 16 logs to copy it now does so only after a copy has failed.
 
+## A collapse on the way
+
+An emptied node beside 1,000,000 databases, with about 15% of a core, had received 4.2 GB of summaries after 84 s and had merged none. Each shard repeated its request every 250 ms, and one round of
+pages is 77 MB, so the next page always waited behind ever more duplicates. The repetition is older than the digests. A node now repeats no such request while large pages keep arriving, for up to 30 s.
+A repaired log on which both peers had agreed no longer enters the comparison either. The two changes were measured only [together](copy-stream.md#results).
+
 ## Checks
 
 The model check's scenario `digests` and two directed simulations find the deliberate bugs `DigestWithoutPromise` and `DigestWithoutHead`. A third of the simulator's seeds list no log in the first page.

@@ -1,5 +1,7 @@
 # Overdue copies and derived timeouts
 
+[Requests with credit](copy-stream.md) have since replaced the suspended copies and their cancellation. The rules for silence remain.
+
 ## Problem
 
 A node that shared its core with 100 busy loops received 5.1 to 6.0 times the bytes of the 60 databases that it copied, and was incomplete
