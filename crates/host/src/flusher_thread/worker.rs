@@ -34,6 +34,12 @@ const IDLE_WAIT_SHARE: f32 = 0.4;
 /// The wait for further commits adds at most half of a round trip divided by this to the mean ticket.
 const FRAMES_PER_ROUND_TRIP: u32 = 8;
 
+/// A tick visits every active session. Ticks start at least this many of their durations apart, because
+/// ticks without a gap leave no time for the replies that would end a stall of many sessions.
+const MIN_TICK_SPACING: u32 = 5;
+/// It bounds the effect of a pause of the process within a tick.
+const MAX_TICK_INTERVAL: Duration = Duration::from_millis(500);
+
 /// Starts a flusher thread, which runs until [`FlusherThread::shut_down`].
 pub(crate) fn spawn_flusher_thread(config: FlusherConfig) -> std::io::Result<Arc<FlusherThread>> {
     let flusher = Arc::new(FlusherThread::default());
@@ -113,9 +119,11 @@ impl Worker {
             self.output.sampler.record_sent_commits();
             self.handle_queued_events();
             if iteration_time >= next_tick_time {
-                self.client.tick(self.start_time.elapsed(), &mut self.output);
+                let tick_time = Instant::now();
+                self.client.tick(tick_time - self.start_time, &mut self.output);
                 self.output.sample_pending_commits(&self.client, iteration_time);
-                next_tick_time = iteration_time + TICK_INTERVAL;
+                let min_interval = (tick_time.elapsed() * MIN_TICK_SPACING).min(MAX_TICK_INTERVAL);
+                next_tick_time = (iteration_time + TICK_INTERVAL).max(tick_time + min_interval);
                 let round_trip = self.client.find_round_trip().unwrap_or(Duration::MAX);
                 frame_delay = self.max_frame_delay.min(round_trip / FRAMES_PER_ROUND_TRIP);
             }
