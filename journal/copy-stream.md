@@ -63,3 +63,33 @@ The model check has a scenario in which each request gets one page while the sou
 a full disk, and a low repair rate divided small databases into single pages.
 
 ## Results
+
+These are single runs of real processes on tmpfs, with a round trip of 25 ms and default settings. Other work shared the machine, so only large differences mean anything.
+No comparison alternated the versions.
+
+| Longest second's p99 | `6b0ab66` | Requests with credit, and merging | Also the host's queue |
+|---|--:|--:|--:|
+| 20,000 rooms, and a second failure 2 s after a restart | 6.8 s | 0.73 s | Not run |
+| The returning node is complete after | 9.9 s | 3.3 s | |
+| A node at 7% of a core that has lagged joins the quorum | 20.2 s | 14.1 s | 5.1 s |
+
+In the last case the node has about 60 MiB of pages to take in, with 0.35 s of CPU in those 5 s. No ticket failed. One of its two full runs ended with a p99 of 1.5 s, a minute after the catch-up;
+I infer a checkpoint of the slow node.
+
+| With staging and digests | Result |
+|---|---|
+| An emptied node beside 1,000,000 databases of 8 KiB, on a core that it shares | Complete after 21.9 s, with 14.9 s of CPU and 1.7 GiB. Release 0.1.0 copied 770 a second; `6b0ab66` was not run. |
+| Its restart on an intact disk | It answers after 8.1 s, and is complete after 14.9 s. |
+| 20,000 rooms after a stall of 15 s | No failure, and the earlier latency returns. |
+| A node beside 100 busy loops copies 300 MiB | Complete after 23 s, with 1.18 times the data. Pulls took 54 s, with 1.06. |
+| 160 imports on nodes with 5% of a core | None failed, with 1.23 times the data. |
+| A member with 4% of a core lags for 75 s, and then a zone fails | The longest ticket took 4.0 s in one run and 0.6 s in another; the goal is 2 s. The member had kept 26 and 13 of its 128 shards. |
+
+**Merging hides a marginal member.** It catches up more cheaply than it could take each commit, so the planner stops relieving it at a load that a quorum cannot always put on it. That explanation is inferred.
+Neither staging nor the digests has a timing of its own.
+
+## The next limit
+
+With 100,000 active rooms on one host, at 25,000 commits/s and on three cores for everything, tickets waited up to 8.6 s after the second failure, none failed, and the node was complete after 15 s.
+At 50,000 commits/s the host was behind before any fault, and never recovered: tickets took 40 s and more while the nodes used 0.15 of a core. Its one flusher thread spent over half of its time in ticks,
+each of which visits every active session. Once a tick outlasted its interval, every round of the thread ran one, and few replies were handled between them.
