@@ -5,12 +5,14 @@ the [manual](../README.md) describes the current product.
 
 ## Decisions
 
-- [The cost of acknowledgements on a host](acknowledgements.md)
+- [The time of an acknowledgement](acknowledgements.md)
+- [The archive and its consistent points](archive.md)
 - [Background disk work and the WAL's fsync](background-io.md)
 - [Bad input, damaged disks and full disks](bad-input.md)
 - [Baseline](baseline.md)
 - [The stall while a host's page cache grows](cache-growth.md)
 - [Where a closure runs](call-executor.md)
+- [Queued calls as a group, and quiet rooms in an overload](call-groups.md)
 - [A node's return](catch-up.md)
 - [Chaos runs and the history checker](chaos.md)
 - [The cost of checkpoints and catch-up](checkpoints.md)
@@ -20,6 +22,10 @@ the [manual](../README.md) describes the current product.
 - [No connection state outlives a call](connection-state.md)
 - [The controller](controller.md)
 - [Copy operations in patches, and short WAL entries](copy-operations.md)
+- [Copies between nodes](copy-stream.md)
+- [What the fixes after format 2 cost at peak load](cost-of-the-fixes.md)
+- [What the device does at peak load](device-time.md)
+- [Digests of a shard's logs](digests.md)
 - [Review of the storage engine under disk damage](disk-damage-review.md)
 - [An export after an abandoned open](export.md)
 - [The extension's tickets fail closed](extension-tickets.md)
@@ -42,6 +48,9 @@ the [manual](../README.md) describes the current product.
 - [The host's share of a ticket's latency](host-latency.md)
 - [Host options](host-options.md)
 - [The page cache and the local files](host-page-cache.md)
+- [A host's memory and its idle links](host-resources.md)
+- [The host's wake-ups and cache misses at peak load](host-wake-ups.md)
+- [Idle databases on disk](idle-index.md)
 - [Learners](learners.md)
 - [The load generator](load-generator.md)
 - [Patches instead of writes to the local files](local-file-patches.md)
@@ -49,6 +58,7 @@ the [manual](../README.md) describes the current product.
 - [Migrating format 1](migration.md)
 - [Model check of the production state machines](model-check.md)
 - [Moves](moves.md)
+- [Namespaces](namespaces.md)
 - [The Node.js binding](node-binding.md)
 - [What a Node.js call costs the event loop](node-event-loop-cost.md)
 - [The Node.js package infers nothing](node-explicit-intent.md)
@@ -68,7 +78,12 @@ the [manual](../README.md) describes the current product.
 - [A target placement, and moves that are judged by their progress](planner.md)
 - [Prior art, compared with the code](prior-art.md)
 - [Admission by queue time](queue-delay.md)
+- [Reads that fence nobody](read-only-handles.md)
+- [Replacing a database](replacement.md)
+- [Restore and recovery](restore.md)
 - [Reviews of the code outside the simulation](review.md)
+- [Revocation](revocation.md)
+- [Sharing a room, migrating it, and closing it](rooms.md)
 - [One history, and one process for each node](running-copies.md)
 - [Scale runs](scale.md)
 - [Work that grew with a node's size](scans-under-the-lock.md)
@@ -77,6 +92,7 @@ the [manual](../README.md) describes the current product.
 - [One million seeds](simulation-million.md)
 - [Deterministic simulation](simulation.md)
 - [Explaining a slow call](slow-calls.md)
+- [A tenth of the fleet, on separate machines](small-fleet.md)
 - [The `sql` shell: when a row may be printed](sql-shell.md)
 - [Checking the capture against stock SQLite](sqlite-capture.md)
 - [The loadable SQLite extension](sqlite-extension.md)
@@ -88,6 +104,7 @@ the [manual](../README.md) describes the current product.
 - [Where the time goes: one host at peak load, after the redesigns](time-table-format-3.md)
 - [How the benchmark shows where the time goes](time-table.md)
 - [Transport: TLS framing, injected latency and TCP timeouts](transport.md)
+- [Wake times, and messages between rooms](wake-times.md)
 - [The WAL of format 2](wal.md)
 - [Bytes on the wire](wire-bytes.md)
 - [Other workload shapes](workload-shapes.md)
@@ -107,7 +124,7 @@ the [manual](../README.md) describes the current product.
 - [A stored blob passed for a WAL frame header](bug-blob-as-wal-header.md)
 - [A stalled log reader stopped tickets and the controller](bug-blocked-log.md)
 - [A full or slow cache disk cost intact local pages](bug-cache-disk-regressions.md)
-- [A cached statement ignores a redefined function](bug-cached-statement-keeps-function.md)
+- [A cached statement ignores a redefined function (open)](bug-cached-statement-keeps-function.md)
 - [Cancelled calls keep cold rooms cold](bug-cancelled-fetch.md)
 - [A VACUUM let the chaos checker excuse a commit that was missing from a burst](bug-chaos-burst-after-vacuum.md)
 - [The chaos clients accepted more errors than the cases that justified them](bug-chaos-clients-accept-too-much.md)
@@ -118,7 +135,7 @@ the [manual](../README.md) describes the current product.
 - [The controller never replaced or removed a node](bug-controller-makes-no-progress.md)
 - [Copies between nodes timed out and started again for ever](bug-copies-start-again.md)
 - [A node whose copies timed out reported complete replicas](bug-copy-timeouts-clear-lag.md)
-- [A cursor that outlives its connection commits a row without its words](bug-cursor-outlives-close.md)
+- [A cursor that outlives its connection commits a row without its words (open)](bug-cursor-outlives-close.md)
 - [A damaged inode ended the node at every start](bug-damaged-inodes.md)
 - [The benchmark's deploy test lost its warm-up](bug-deploy-test-warmup.md)
 - [Checkpoints failed with a low limit of descriptors](bug-descriptor-limit.md)
@@ -154,7 +171,7 @@ the [manual](../README.md) describes the current product.
 - [A statement rollback undid other statements' writes, and their ticket resolved](bug-extension-statement-rollback.md)
 - [A failed call left state in its connection](bug-failed-call-state.md)
 - [A failing write of the root left two catalogs each second](bug-failed-root-write.md)
-- [An open that its setup fails has taken effect](bug-failed-setup-fences.md)
+- [An open that its setup fails has taken effect (open)](bug-failed-setup-fences.md)
 - [Faults at the first start made an intact disk look foreign](bug-first-start-markers.md)
 - [Forked workers own one database at once](bug-forked-workers-share-nonces.md)
 - [The test of a full queue failed now and then](bug-full-queue-test.md)
@@ -175,6 +192,7 @@ the [manual](../README.md) describes the current product.
 - [A crash during the conversion from format 1 leaked its batch](bug-interrupted-conversion.md)
 - [An interrupted import keeps its space](bug-interrupted-import-keeps-space.md)
 - [A large backup cannot be restored with the settings that wrote it](bug-large-backup-refused.md)
+- [A late announcement of a missing mount excluded the intact disk](bug-late-announcement.md)
 - [A disk that was mounted while its node started was erased](bug-late-mount.md)
 - [`list` omitted a database whose delete had failed](bug-list-omits-undeleted.md)
 - [A backup at the root of a volume met `lost+found`](bug-lost-and-found.md)
@@ -214,7 +232,7 @@ the [manual](../README.md) describes the current product.
 - [Code that a rolled-back body had woken sent its message](bug-node-woken-code.md)
 - [`process.exit()` did not warn of a worker's commits](bug-node-worker-exit.md)
 - [An open that failed with `NotFound` fenced the creator](bug-not-found-fences-creator.md)
-- [A process that starts with an old file never reaches a moved node (open)](bug-old-file-overrides-address.md)
+- [A process that starts with an old file never reaches a moved node](bug-old-file-overrides-address.md)
 - [No script ran the suites on the oldest SQLite](bug-oldest-sqlite-untested.md)
 - [An open outlasts `open_timeout` behind the host's own close](bug-open-behind-close.md)
 - [One node that its peers could not copy from blocked opens and exports](bug-open-beside-isolated-node.md)
@@ -275,4 +293,3 @@ the [manual](../README.md) describes the current product.
 - [Unused WAL segments blocked a recovery, and exceeded their bound](bug-unused-wal-segments.md)
 - [A node that was upgraded just after `accept-loss` took its disk for another history](bug-upgrade-after-acceptance.md)
 - [A write after a handled rollback said only "constraint failed"](bug-write-after-rollback-message.md)
-- [What the fixes after format 2 cost at peak load](cost-of-the-fixes.md)
