@@ -22,6 +22,10 @@ That broke the invariant that no announcement in flight exceeds the number of a 
 | `missing-mount` and `crash-loop` | Complete, without a violation |
 | The identity check of missing mounts, with neither the skip nor the nonces | A lost commit, the one that the skip was added for |
 
+**The first version lost a commit**, which only the larger bounds of `--identity` found: four starts and two power losses. The old disk answered a peer's probe with its
+unannounced number. That peer saw two nonces for one number, stored neither, and lost power before the old disk had read its answer. When the other peer's disk was then lost too,
+nothing showed the old disk's age. A node's report of its own number now changes no nonce that another node knows: `unannounced_number_of_an_old_disk_keeps_the_nonce_that_a_peer_knows`.
+
 **Cost.** A shard's record has a list of at most 16 nonces, which is empty unless a start crashed before its announcement.
 
 **Tests.** `a_late_announcement_of_a_missing_mount_does_not_exclude_the_intact_disk` and `an_old_disk_with_the_number_of_a_later_process_is_detected`. The simulator's audit excused

@@ -32,11 +32,11 @@ undisturbed command. It was written after the code, and ran before the code was 
 
 | Scenario | Swaps | Starts | Power losses | Foundings | `accept-loss` | States |
 |---|--:|--:|--:|--:|--:|--:|
-| Create | 4 | 3 | 1 | 2 | 0 | 701,732 |
-| Upgrade, with two disks of other foundings | 3 | 3 | 1 | 2 | 0 | 51,928 |
-| Restore | 1 | 3 | 1 | 2 | 1 | 534,226 |
-| Accepted loss | 4 | 3 | 1 | 0 | 1 | 1,363,811 |
-| Missing mounts | 4 | 4 | 2 | 0 | 0 | 3,124,240 |
+| Create | 4 | 3 | 1 | 2 | 0 | 624,733 |
+| Upgrade, with two disks of other foundings | 3 | 3 | 1 | 2 | 0 | 50,957 |
+| Restore | 1 | 3 | 1 | 2 | 1 | 493,980 |
+| Accepted loss | 4 | 3 | 1 | 0 | 1 | 1,316,503 |
+| Missing mounts | 4 | 4 | 2 | 0 | 0 | 2,795,746 |
 
 The tests have other bounds, with two attempts of `accept-loss`. Create with an `accept-loss` as well was stopped at 7 GB. From five swaps on, all three nodes can return to old disks, which nothing reveals.
 
@@ -67,7 +67,8 @@ Not modelled: the order of messages among running processes, moves of shards, an
 | A crash or a power loss at each disk operation of a node's entry, for each of them | The same node results. |
 | Real `fcdbd0b` nodes: 4 nodes, 256 shards, 100 databases | The old release ran again after a standby, and after three nodes had stored a token. An upgrade during a drain took 0.8 s from the nodes' start, and every database was intact. |
 
-Of 26 reproductions of earlier cluster bugs, run through a wrapper that calls `cluster create`, 24 pass. One requires `add-node` to copy `start_marker`, which is gone. One needs the npm package, and did not run.
+Of 34 reproductions of earlier cluster bugs, run through a wrapper that calls `cluster create`, 31 pass, one of them without its check of `start_marker`, which is gone.
+Three need an earlier npm package, and did not reach their checks. Three more need the binaries of `3c25492`, and were not run.
 
 Disks of release 0.1.0 have neither markers nor nonces, so the first upgrade took those of two foundings, and the model check lost a commit. Their logs do have the random nonces
 of generations. Each member with records must now share one of its 16 lowest with another member, or the command refuses. Excluding the odd disk instead was rejected: with one
@@ -77,6 +78,7 @@ current holder of a commit, a foreign disk and a member that lags, that could ha
 
 - A restore of all disks without `cluster restore` is undetectable.
 - If a shard has only disks of one earlier founding of release 0.1.0, or those and one without records, the upgrade takes them. That is an undeclared restore.
+- A restart beside a lost zone waits for the zone. In one run the controller kept its leader, and 12 of 24 shards waited.
 - If every root is damaged, no node has a map, and no command recovers the cluster.
 
 ## Configurations and voters

@@ -111,15 +111,18 @@ latency. `21b5ca2` has the map differences, and also credits and a new start of 
 | | `2438dcc`, data on a shared disk | 44 s | 14.9 s |
 | | `2438dcc` | 70 s | 5.1 s |
 | | `21b5ca2` | 56 s | 272 ms |
+| The same, with no other work on the nodes' cores | `7c1eeb4` | 34.3 s | 236 ms |
+| | The changes below, just before `f76f046` | 24.1 s | 873 ms |
 | 15 nodes and 15 more on four cores, 2,000 commits/s | `2438dcc` | 34 and 31 s | 184 and 179 ms |
 | | `21b5ca2` | 22 s | 136 ms |
 
-They used 4.7 of their eight cores without any move, and 6.3 while moving. TLS handshakes were a third of the profile, for two reasons.
+At `21b5ca2` the 100 nodes used 4.7 of their eight cores without any move, and 6.3 while moving. TLS handshakes were a third of the profile, for two reasons.
 
 - Each node linked to every other. It now links to the nodes of its shards, and to up to four others while fewer than two of those are connected.
 - `rustls` with `ring` prefers P-384 for the key exchange, which took about 25% of all samples beside 4% for the P-256 signatures. It is now X25519.
 
-The leader also polled every node after each map, and now polls those whose shards have changed.
+The leader also polled every node after each map, and now polls those whose shards have changed. Together these took a node from about 370 descriptors to 125-143.
+Each change's own gain was not measured, and the higher p99 of the faster run is not explained.
 
 A scrape of the metrics polled every node on its links, and now asks the leader, which polls once for all scrapes that wait. The first version sent the
 leader's last result with each poll. It was a second old, so the metrics could contradict a `status` that had just returned, and a test failed.

@@ -160,11 +160,11 @@ impl Shard {
         let Some(summaries) = self.take_summaries() else { return };
         assert!(self.record.is_in_current_history(), "shard {}: {:?}", self.id, self.record);
         let own_slot = self.get_own_slot();
-        self.update_record(context.output, |record| {
-            for PeerSummary { summary, .. } in summaries.values() {
-                record.merge_incarnations(own_slot, summary.incarnations, summary.nonces);
-            }
+        let reports = summaries.iter().map(|(node, PeerSummary { summary, .. })| {
+            (self.get_slot(*node), summary.incarnations, summary.nonces)
         });
+        let reports: Vec<_> = reports.collect();
+        self.update_record(context.output, |record| record.merge_incarnations(own_slot, &reports));
         let is_first_merge = self.phase == Phase::Announcing;
         let is_final_merge = self.needs_final_merge() && self.copy == CopyState::Started;
         let takes_promises = (is_first_merge

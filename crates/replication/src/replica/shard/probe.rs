@@ -71,10 +71,12 @@ impl Shard {
         let step = 1 + u32::from(has_lost_state && has_bug(Bug::SkipIncarnationAfterLoss));
         let number =
             if has_bug(Bug::ReuseIncarnation) { known.max(1) } else { known.saturating_add(step) };
+        let reports: Vec<_> = answers
+            .iter()
+            .map(|(node, it)| (self.get_slot(*node), it.incarnations, it.nonces))
+            .collect();
         self.update_record(context.output, |record| {
-            for answer in answers.values() {
-                record.merge_incarnations(own_slot, answer.incarnations, answer.nonces);
-            }
+            record.merge_incarnations(own_slot, &reports);
             record.take_incarnation(own_slot, own.max(number), context.process_nonce);
         });
         self.phase = Phase::Announcing;

@@ -82,22 +82,32 @@ impl ShardRecord {
         record
     }
 
-    /// Raises the incarnation of every slot but `own_slot` to that which a peer knows. If two
-    /// processes have announced the same number, it then belongs to neither.
+    /// Raises the incarnation of every slot but `own_slot` to that which a peer knows. Each report
+    /// begins with its sender's slot. If two processes have announced the same number, it then belongs
+    /// to neither.
+    ///
+    /// A sender's own number may be unannounced, so it changes no nonce that another node knows for
+    /// that number. That nonce is the evidence that the sender's disk is an old one.
     pub(super) fn merge_incarnations(
         &mut self,
         own_slot: usize,
-        incarnations: Incarnations,
-        nonces: ProcessNonces,
+        reports: &[(usize, Incarnations, ProcessNonces)],
     ) {
-        assert_eq!(self.incarnations.config_epoch, incarnations.config_epoch);
-        for slot in (0..SLOT_COUNT).filter(|slot| *slot != own_slot) {
-            match incarnations.slots[slot].cmp(&self.incarnations.slots[slot]) {
-                Ordering::Greater => {
-                    self.set_incarnation(slot, incarnations.slots[slot], nonces[slot])
+        for (sender, incarnations, nonces) in reports {
+            assert_eq!(self.incarnations.config_epoch, incarnations.config_epoch);
+            for slot in (0..SLOT_COUNT).filter(|slot| *slot != own_slot && slot != sender) {
+                match incarnations.slots[slot].cmp(&self.incarnations.slots[slot]) {
+                    Ordering::Greater => {
+                        self.set_incarnation(slot, incarnations.slots[slot], nonces[slot])
+                    }
+                    Ordering::Equal if nonces[slot] != self.nonces[slot] => self.nonces[slot] = 0,
+                    _ => {}
                 }
-                Ordering::Equal if nonces[slot] != self.nonces[slot] => self.nonces[slot] = 0,
-                _ => {}
+            }
+        }
+        for &(sender, incarnations, nonces) in reports {
+            if incarnations.slots[sender] > self.incarnations.slots[sender] {
+                self.set_incarnation(sender, incarnations.slots[sender], nonces[sender]);
             }
         }
     }
@@ -189,6 +199,25 @@ mod tests {
     use pagegate_protocol::{NodeId, Replacement, ReplacementPhase, codec};
 
     use super::*;
+
+    #[test]
+    fn unannounced_number_of_an_old_disk_keeps_the_nonce_that_a_peer_knows() {
+        // Epoch 5, members 1 to 3 since epoch 1, no replacement, incarnations 0, intact.
+        let bytes = [5, 1, 2, 3, 1, 1, 1, 0, 5, 0, 0, 0, 0, 0];
+        let empty: ShardRecord = codec::decode_next(&mut &bytes[..]).unwrap();
+        let incarnations = Incarnations { config_epoch: 5, slots: [0, 2, 1, 0] };
+        let (old_disk, peer) = ((1, incarnations, [0, 7, 5, 0]), (2, incarnations, [0, 8, 5, 0]));
+        for reports in [[old_disk, peer], [peer, old_disk]] {
+            let mut record = empty.clone();
+            record.merge_incarnations(0, &reports);
+            assert_eq!((record.incarnations, record.nonces), (incarnations, [0, 8, 5, 0]));
+
+            record.merge_incarnations(0, &[old_disk]);
+            assert_eq!(record.nonces[1], 8);
+            record.merge_incarnations(0, &[(2, incarnations, old_disk.2)]);
+            assert_eq!(record.nonces[1], 0);
+        }
+    }
 
     #[test]
     fn format_1_record_of_a_joint_shard_decodes() {
