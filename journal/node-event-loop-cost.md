@@ -73,3 +73,11 @@ The guess that library threads could relieve the event loop was wrong ([the patc
 45,000/s with a short tail needs about 17 µs on the event loop, which is all that `better-sqlite3` takes. A body also captures its pages, awaits three
 promises, and crosses into the addon six times. The synchronous form, without the promises, takes 20 to 26 µs. No single part is large, so the remaining gains
 are a few percent each: merging the admission and the start of a body, sending an identifier in place of the SQL text, and not locking the cache to check each statement's locality.
+
+A later run of the default form, with no change to the package's hot path, had the process and its nodes (development builds) on eight cores of a busy machine.
+The benchmark raises `max_queue_delay`, or an overload would show as refusals. `perf` found no function of the package or of SQLite above 4%.
+
+| Commits/s | `:memory:`, µs | Event loop, µs | Process, times `:memory:` | p99 ms |
+|---|---|---|---|---|
+| 30,000 | 30, 36, 30 | 31, 30, 27 | 1.50, 1.17, 1.31 | 594, 108, 47 |
+| 45,000 | 27, 27, 26 | 22, 26, 24 | 1.09, 1.39, 1.36 | 174, 2,828, 2,482 |
