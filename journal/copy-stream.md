@@ -81,7 +81,7 @@ I infer a checkpoint of the slow node.
 | An emptied node beside 1,000,000 databases of 8 KiB, on a core that it shares | Complete after 21.9 s, with 14.9 s of CPU and 1.7 GiB. Release 0.1.0 copied 770 a second; `6b0ab66` was not run. |
 | Its restart on an intact disk | It answers after 8.1 s, and is complete after 14.9 s. |
 | 20,000 rooms after a stall of 15 s | No failure, and the earlier latency returns. |
-| A node beside 100 busy loops copies 300 MiB | Complete after 23 s, with 1.18 times the data. Pulls took 54 s, with 1.06. |
+| A node beside 100 busy loops copies 300 MiB | Complete after 23 s, with 1.18 times the data. Pulls took 54 s, with 1.06, in [an earlier run](overdue-copies.md). |
 | 160 imports on nodes with 5% of a core | None failed, with 1.23 times the data. |
 | A member with 4% of a core lags for 75 s, and then a zone fails | The longest ticket took 4.0 s in one run and 0.6 s in another; the goal is 2 s. The member had kept 26 and 13 of its 128 shards. |
 
@@ -93,3 +93,6 @@ Neither staging nor the digests has a timing of its own.
 With 100,000 active rooms on one host, at 25,000 commits/s and on three cores for everything, tickets waited up to 8.6 s after the second failure, none failed, and the node was complete after 15 s.
 At 50,000 commits/s the host was behind before any fault, and never recovered: tickets took 40 s and more while the nodes used 0.15 of a core. Its one flusher thread spent over half of its time in ticks,
 each of which visits every active session. Once a tick outlasted its interval, every round of the thread ran one, and few replies were handled between them.
+
+Ticks now start at least five of their durations apart, up to 0.5 s. In one run with that, and with the other changes to the host since, the same load recovered: tickets waited up to 2.5 s after the
+second failure, none failed, and the node was complete after 7.3 s. The host still began behind, refused 268,000 calls in the next 30 s, and had a p99 of 19 s then.
