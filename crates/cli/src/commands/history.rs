@@ -4,7 +4,7 @@ use std::fmt::Write;
 use std::path::Path;
 use std::time::{Duration, SystemTime};
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use clap::{Args, Subcommand};
 use humantime::{format_rfc3339_millis, parse_duration};
 use indicatif::HumanBytes;
@@ -41,6 +41,11 @@ enum HistoryCommand {
 
 pub async fn run_history(config_path: Result<&Path>, arguments: HistoryArguments) -> Result<()> {
     if let Some(HistoryCommand::CreatePoint { timeout }) = arguments.command {
+        ensure!(
+            arguments.name.is_none() && arguments.from.is_none() && !arguments.json,
+            "create-point archives every database of the configured cluster, and takes no NAME, \
+             --from or --json"
+        );
         return print_line(AdminClient::from_file(config_path?)?.create_point(timeout).await?);
     }
     let own_config_path = config_path.as_ref().ok().copied().filter(|_| arguments.from.is_none());

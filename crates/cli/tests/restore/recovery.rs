@@ -87,3 +87,17 @@ async fn recovery_that_cannot_succeed_leaves_the_cluster_serving() {
         owner.confirm_ownership().await.expect(message);
     }
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn recovery_keeps_the_initial_credential_revoked() {
+    let (source, target) = tokio::join!(start_cluster(), start_cluster());
+    set_value(&source, "room", "old").await;
+    let point = create_point(&source).await;
+    run_command(&source, &["credential", "revoke", "host"]).await;
+    create_point(&source).await;
+    let archive = source.get_config_path().with_file_name("archive");
+    run_command(&target, &["cluster", "recover", "--from", format_path(&archive), "--at", &point])
+        .await;
+    target.build_command(&["list"]).expect_failure("credential \"host\" is revoked").await;
+    assert_eq!(run_command(&target, &["list", "--namespace", "default"]).await, "room");
+}

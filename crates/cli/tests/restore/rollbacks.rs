@@ -146,3 +146,79 @@ async fn rooms_that_trade_and_reopen_during_their_restore_keep_their_gold() {
         audit(&create_point(&cluster).await).await;
     }
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn restore_refuses_to_overwrite_commits_that_the_archive_has_damaged() {
+    let cluster = start_cluster().await;
+    set_value(&cluster, "room", "old").await;
+    let point = create_point(&cluster).await;
+    let owner = cluster.connect_host().await.open("room").await.unwrap();
+    let write = |sql| owner.transaction(move |it| it.execute_batch(sql)).durable();
+    write("UPDATE t SET x = randomblob(1000000)").await.unwrap();
+    // This record declares the previous one durable, so that no later layer repeats its pages.
+    write("CREATE TABLE later (x)").await.unwrap();
+    create_point(&cluster).await;
+    toggle_damage(&cluster);
+
+    let restore = cluster.build_command(&["restore", "room", "--at", &point]);
+    assert_eq!(restore.expect_failure("could not be undone").await, "");
+    owner.confirm_ownership().await.unwrap();
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn restore_can_be_repeated_after_its_deletes() {
+    let cluster = start_cluster().await;
+    set_value(&cluster, "eu/changed", "old").await;
+    let point = create_point(&cluster).await;
+    for arguments in [&["eu/changed", "us/created"][..], &["eu", "us", "--recursive"]] {
+        set_value(&cluster, "us/created", "new").await;
+        for _ in 0..2 {
+            set_value(&cluster, "eu/changed", "new").await;
+            run_command(&cluster, &[&["restore", "--at", &point], arguments].concat()).await;
+            assert_eq!(list_values(&cluster).await, "eu/changed=old");
+        }
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn recursive_restore_deletes_the_rooms_that_are_created_before_it_stops_the_owners() {
+    let cluster = start_cluster().await;
+    cluster.run_sql("eu/seller", "CREATE TABLE t AS SELECT randomblob(20000000) x;").await;
+    let point = create_point(&cluster).await;
+    let host = cluster.connect_host().await;
+    let seller = host.open("eu/seller").await.unwrap();
+    let create_rooms = async {
+        // Each of these rooms has existed while the seller could still pay it.
+        let mut names = Vec::new();
+        loop {
+            let name = format!("eu/buyer-{}", names.len());
+            host.open_or_create(&name).await.unwrap();
+            if seller.confirm_ownership().await.is_err() {
+                return names;
+            }
+            names.push(name);
+        }
+    };
+    let arguments = ["restore", "eu", "--recursive", "--at", &point];
+    let (names, _) = tokio::join!(create_rooms, run_command(&cluster, &arguments));
+    let listing = run_command(&cluster, &["list"]).await;
+    assert!(!names.is_empty());
+    assert!(!listing.lines().any(|name| names.iter().any(|it| it == name)), "{names:?}: {listing}");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn restore_fences_nobody_if_the_archive_refuses_writes() {
+    let cluster = start_cluster().await;
+    set_value(&cluster, "room", "old").await;
+    let point = create_point(&cluster).await;
+    let owner = cluster.connect_host().await.open("room").await.unwrap();
+    let mut clusters = cluster.get_config_path().with_file_name("archive").read_dir().unwrap();
+    let probe_path = clusters.next().unwrap().unwrap().path().join("probe");
+    std::fs::remove_file(&probe_path).unwrap();
+    std::fs::create_dir(&probe_path).unwrap();
+
+    let restore = cluster.build_command(&["restore", "room", "--at", &point]);
+    restore.expect_failure("nothing was changed: cannot take a point").await;
+    owner.confirm_ownership().await.unwrap();
+    cluster.build_command(&["history", "room", "create-point"]).expect_failure("no NAME").await;
+}

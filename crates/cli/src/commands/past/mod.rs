@@ -3,6 +3,7 @@
 mod export;
 mod recover;
 mod restore;
+mod targets;
 
 use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
@@ -12,7 +13,9 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use anyhow::{Context, Result};
 use futures_util::{StreamExt, TryStreamExt, stream};
 use humantime::format_rfc3339_seconds;
-use pagegate_archive::{Archive, ArchivedDatabase, Point, PointSelector, Requirement};
+use pagegate_archive::{
+    Archive, ArchiveError, ArchivedDatabase, Point, PointSelector, Requirement,
+};
 use pagegate_protocol::access::Label;
 use pagegate_protocol::{DatabaseId, DatabaseName, NamespaceId, Role};
 use pagegate_transport::ClusterConfig;
@@ -124,11 +127,24 @@ impl Downloads {
         Progress::start(past_participle, database_count, move || bytes.load(Relaxed))
     }
 
-    /// Each database has a task, because verifying its pages takes CPU time.
     async fn write_file(&self, database: &ArchivedDatabase, path: &Path) -> Result<()> {
         let (copy, path) = (database.clone(), path.to_owned());
+        self.run_download(database, async move { copy.write_file(&path).await }).await
+    }
+
+    async fn verify_file(&self, database: &ArchivedDatabase) -> Result<()> {
+        let discard = |_| std::future::ready(Ok(()));
+        self.run_download(database, database.read_file().try_for_each(discard)).await
+    }
+
+    /// Each database has a task, because verifying its pages takes CPU time.
+    async fn run_download(
+        &self,
+        database: &ArchivedDatabase,
+        download: impl Future<Output = Result<(), ArchiveError>> + Send + 'static,
+    ) -> Result<()> {
         let mut task = tokio::task::JoinSet::new();
-        task.spawn(async move { copy.write_file(&path).await });
+        task.spawn(download);
         let result = task.join_next().await.expect("one task was spawned")?;
         result.with_context(|| {
             format!("cannot read {:?} from the archive", database.name.as_str())

@@ -14,7 +14,7 @@ use pagegate::{Error, Host};
 use pagegate_archive::{Archive, ArchiveUrl, ArchivedDatabase, Point, PointSelector, Requirement};
 use pagegate_controller::message::OperatorRequest;
 use pagegate_protocol::NamespaceId;
-use pagegate_protocol::access::{Label, Recovery};
+use pagegate_protocol::access::{CredentialEntry, HostIdentity, Label, Recovery};
 
 use super::{CONCURRENT_LISTING_COUNT, Downloads, ScratchDirectory, describe_point};
 use crate::admin::AdminClient;
@@ -87,6 +87,7 @@ pub async fn recover_cluster(config_path: &Path, arguments: RecoverArguments) ->
         Some(namespaces.values().cloned().collect()),
     );
     publish_change(&admin, request).await?;
+    repeat_initial_revocation(&admin, &archive).await?;
 
     let (database_count, downloads) =
         (databases.values().map(Vec::len).sum(), Downloads::default());
@@ -118,6 +119,25 @@ pub async fn recover_cluster(config_path: &Path, arguments: RecoverArguments) ->
         "recovered {database_count} databases from point {}",
         describe_point(&point)
     ))
+}
+
+/// Revokes the credential `host` if the lost cluster had, also after the recovered point. Every cluster
+/// admits that identity, so its leaked key would work in a new one with the same authority.
+async fn repeat_initial_revocation(admin: &AdminClient, archive: &Archive) -> Result<()> {
+    let newest = archive.read_parent(&archive.list_manifests().await?).await?;
+    let entries = newest.context("the archive has no intact point")?.map.access.list_credentials();
+    let initial = entries.into_iter().find(|entry| entry.identity == HostIdentity::initial());
+    if let Some(CredentialEntry { identity, revocation_time_ms: Some(time_ms) }) = initial {
+        let id = identity.id;
+        publish_change(admin, OperatorRequest::RevokeCredential { id: id.clone(), time_ms })
+            .await?;
+        print_diagnostic(format_args!(
+            "credential {:?} is revoked, as in the lost cluster; hosts and operators need one of \
+             `pagegate credential create`",
+            id.as_str()
+        ));
+    }
+    Ok(())
 }
 
 /// Returns the databases of each namespace, in the order that takes the fewest requests to read.

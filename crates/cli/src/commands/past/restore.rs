@@ -1,23 +1,22 @@
 //! `restore`: rolls databases back in place.
 //!
 //! ```text
-//! download and verify all -> fence all -> take the undo point -> replace or delete each
+//! download and verify all -> verify their present state -> fence all -> take the undo point -> replace or delete each
 //! ```
 //!
 //! Invariant: a database is overwritten only at a commit that a printed point has. No database opens
 //! again before it is restored, so a restored one never meets one that is not.
 
-use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
 
-use anyhow::{Context, Result, anyhow, bail, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use futures_util::{StreamExt, TryStreamExt, stream};
 use indicatif::HumanBytes;
 use pagegate::binding::PendingReplacement;
 use pagegate::{Error, Host};
-use pagegate_archive::{ArchivedDatabase, Point, PointId, PointSelector};
-use pagegate_protocol::{DatabaseId, DatabaseName};
+use pagegate_archive::{ArchivedDatabase, Point, PointSelector};
 
+use super::targets::{Target, find_created, find_names, find_prefixes};
 use super::{Downloads, History, ScratchDirectory, describe_point};
 use crate::commands::connect_host;
 use crate::commands::file_transfer::{JobArguments, normalize_prefix, start_progress};
@@ -30,6 +29,9 @@ const CONCURRENT_REQUEST_COUNT: usize = 256;
 const MAX_POINT_ATTEMPT_COUNT: usize = 5;
 /// The times that a database may be opened by others during its restore.
 const MAX_ROUND_COUNT: usize = 10;
+/// The listings of the databases that were created during a recursive restore. One that is created after
+/// the last counts as created after the restore.
+const MAX_LISTING_COUNT: usize = 3;
 
 #[derive(clap::Args)]
 pub struct RestoreArguments {
@@ -51,21 +53,15 @@ pub struct RestoreArguments {
     jobs: JobArguments,
 }
 
-/// A database, and its state at the point.
-struct Target {
-    name: DatabaseName,
-    id: DatabaseId,
-    /// `None` if it did not exist then.
-    archived: Option<ArchivedDatabase>,
-}
-
-type Fenced<'a> = Vec<(&'a Target, PendingReplacement)>;
+type Fenced = Vec<(Target, PendingReplacement)>;
 
 pub async fn restore_databases(config_path: &Path, options: RestoreArguments) -> Result<()> {
     let names = read_names(&options)?;
     let (history, host) = (History::open(config_path).await?, connect_host(config_path).await?);
+    let prefixes = names.iter().filter(|_| options.is_recursive);
+    let prefixes: Vec<_> = prefixes.map(|name| normalize_prefix(name)).collect();
     let (point, mut targets) = match options.is_recursive {
-        true => find_prefixes(&history, &host, &names, &options.selector).await?,
+        true => find_prefixes(&history, &host, &prefixes, &options.selector).await?,
         false => find_names(&history, &host, &names, &options.selector).await?,
     };
     if options.is_dry_run {
@@ -76,12 +72,13 @@ pub async fn restore_databases(config_path: &Path, options: RestoreArguments) ->
     let restore = Restore {
         history,
         host,
+        prefixes,
         directory: ScratchDirectory::create(config_path)?,
         job_count: options.jobs.get_count(),
     };
     let signal = listen_for_shutdown()?;
     tokio::select! {
-        result = restore.run(&targets) => result?,
+        result = restore.run(&mut targets) => result?,
         () = signal => bail!("the restore was interrupted by a signal; repeat it with --at {}", point.get_summary().id),
     }
     let deleted_count = targets.iter().filter(|target| target.archived.is_none()).count();
@@ -110,60 +107,6 @@ fn read_names(options: &RestoreArguments) -> Result<Vec<String>> {
     Ok(names)
 }
 
-async fn find_names(
-    history: &History,
-    host: &Host,
-    names: &[String],
-    selector: &PointSelector,
-) -> Result<(Point, Vec<Target>)> {
-    let mut names =
-        names.iter().map(|name| name.parse()).collect::<Result<Vec<DatabaseName>, _>>()?;
-    names.sort_by_key(DatabaseName::to_id);
-    let ids: Vec<_> = names.iter().map(|name| history.get_id(name)).collect();
-    let point = history.find_point(selector, &ids).await?;
-    let find_target = async |(name, id): (DatabaseName, DatabaseId)| {
-        let archived = point.find_database(id).await?;
-        if archived.is_none() {
-            host.get_database_status(name.as_str()).await.map_err(|error| match error {
-                Error::NotFound(_) => {
-                    anyhow!("{error}, and did not at point {}", describe_point(&point))
-                }
-                error => error.into(),
-            })?;
-        }
-        anyhow::Ok(Target { name, id, archived })
-    };
-    let lookups = stream::iter(names.into_iter().zip(ids)).map(find_target);
-    let targets = lookups.buffered(super::CONCURRENT_LISTING_COUNT).try_collect().await?;
-    Ok((point, targets))
-}
-
-/// Finds the databases that are under `names` now, or were at the point.
-async fn find_prefixes(
-    history: &History,
-    host: &Host,
-    names: &[String],
-    selector: &PointSelector,
-) -> Result<(Point, Vec<Target>)> {
-    let prefixes: Vec<_> = names.iter().map(|name| normalize_prefix(name)).collect();
-    let point = history.find_point(selector, &[]).await?;
-    let archived = history.list_databases(&point, &prefixes).await?;
-    let mut states: BTreeMap<_, _> =
-        archived.into_iter().map(|(name, it)| (name, Some(it))).collect();
-    for prefix in &prefixes {
-        for database in host.list(prefix).await? {
-            states.entry(database.name).or_default();
-        }
-        ensure!(
-            states.keys().any(|name| name.as_str().starts_with(prefix)),
-            "no database name starts with {prefix:?}, and none did at point {}",
-            describe_point(&point)
-        );
-    }
-    let build_target = |(name, archived)| Target { id: history.get_id(&name), name, archived };
-    Ok((point, states.into_iter().map(build_target).collect()))
-}
-
 fn print_plan(point: &Point, mut targets: Vec<Target>) -> Result<()> {
     targets.sort_by(|left, right| left.name.cmp(&right.name));
     for Target { name, archived, .. } in &targets {
@@ -179,24 +122,34 @@ fn print_plan(point: &Point, mut targets: Vec<Target>) -> Result<()> {
 struct Restore {
     history: History,
     host: Host,
+    /// Empty unless the restore is recursive.
+    prefixes: Vec<String>,
     directory: ScratchDirectory,
     job_count: usize,
 }
 
 impl Restore {
-    async fn run(&self, targets: &[Target]) -> Result<()> {
+    /// Adds the databases that were created meanwhile to `targets`.
+    async fn run(&self, targets: &mut Vec<Target>) -> Result<()> {
         self.download_files(targets).await?;
         let (_, status) = self.history.admin.get_archive_status().await?;
         ensure!(
             status.is_leader,
             "the controller has no leader, which takes the undo point; nothing was changed"
         );
-        let mut fenced = self.fence_databases(targets).await?;
+        self.verify_present_state(targets).await.context("nothing was changed")?;
+        let mut fenced = Vec::new();
+        if let Err(error) = self.fence_databases(targets, &mut fenced).await {
+            cancel_replacements(fenced).await;
+            return Err(error.context("no database was changed, but owners were stopped"));
+        }
         let progress = start_progress(&self.host, "restored", targets.len());
         let mut failure_count = 0;
         for round in 0..MAX_ROUND_COUNT {
-            let undo_point = match self.take_undo_point(&fenced).await {
-                Ok(id) => id,
+            let sequences: Vec<_> =
+                fenced.iter().map(|(target, it)| (target, it.get_commit_sequence())).collect();
+            let undo_point = match self.take_point(&sequences).await {
+                Ok(point) => point.get_summary().id,
                 Err(error) => {
                     let context = format!(
                         "{} databases were not changed, but their owners were stopped",
@@ -216,7 +169,8 @@ impl Restore {
                 ));
             }
             let apply = |(target, replacement)| async move {
-                (target, self.apply_target(target, replacement).await)
+                let result = self.apply_target(&target, replacement).await;
+                (target, result)
             };
             let mut results = stream::iter(std::mem::take(&mut fenced))
                 .map(apply)
@@ -265,32 +219,59 @@ impl Restore {
         result.await.context("nothing was changed")
     }
 
-    async fn fence_databases<'a>(&self, targets: &'a [Target]) -> Result<Fenced<'a>> {
-        let open = async |target: &'a Target| {
-            (target, PendingReplacement::open(&self.host, target.name.clone()).await)
+    /// Reads `targets` from a new point. The undo point builds on that one, so damage there would lose
+    /// the commits that the restore overwrites.
+    async fn verify_present_state(&self, targets: &[Target]) -> Result<()> {
+        let sequences: Vec<_> = targets.iter().map(|target| (target, None)).collect();
+        let point = self.take_point(&sequences).await.context("cannot take a point")?;
+        let downloads = Downloads::default();
+        let progress = downloads.start_progress("verified", targets.len());
+        let get_commit = |it: &ArchivedDatabase| (it.timeline, it.commit_sequence);
+        let verify = async |target: &Target| {
+            if let Some(present) = point.find_database(target.id).await?
+                && target.archived.as_ref().map(get_commit) != Some(get_commit(&present))
+            {
+                downloads.verify_file(&present).await.context(
+                    "the restore could not be undone; use `export`, `export --at` and \
+                     `import --replace` instead",
+                )?;
+            }
+            progress.count_database();
+            anyhow::Ok(())
         };
-        let mut results =
-            stream::iter(targets).map(open).buffer_unordered(CONCURRENT_REQUEST_COUNT);
-        let mut fenced = Vec::new();
-        while let Some((target, result)) = results.next().await {
-            match result {
-                Ok(replacement) => fenced.push((target, replacement)),
-                Err(error) => {
-                    drop(results);
-                    cancel_replacements(fenced).await;
-                    let name = target.name.as_str();
-                    bail!(
-                        "cannot open {name:?}: {error}; no database was changed, but owners were stopped"
-                    );
-                }
+        stream::iter(targets).map(verify).buffer_unordered(self.job_count).try_collect().await
+    }
+
+    /// Fences `targets`, and adds the databases that have been created under the prefixes since they
+    /// were listed. Those may have traded with the others.
+    async fn fence_databases(&self, targets: &mut Vec<Target>, fenced: &mut Fenced) -> Result<()> {
+        let open = async |target: &Target| {
+            let result = PendingReplacement::open(&self.host, target.name.clone()).await;
+            let describe = || format!("cannot open {:?}", target.name.as_str());
+            anyhow::Ok((target.clone(), result.with_context(describe)?))
+        };
+        for listing_count in 0..=MAX_LISTING_COUNT {
+            let opens = stream::iter(&targets[fenced.len()..]).map(open);
+            let mut results = opens.buffer_unordered(CONCURRENT_REQUEST_COUNT);
+            while let Some(result) = results.try_next().await? {
+                fenced.push(result);
+            }
+            drop(results);
+            if listing_count < MAX_LISTING_COUNT {
+                let (history, host) = (&self.history, &self.host);
+                targets.extend(find_created(history, host, &self.prefixes, targets).await?);
+            }
+            if targets.len() == fenced.len() {
+                break;
             }
         }
         fenced.sort_by_key(|(target, _)| target.id);
-        Ok(fenced)
+        Ok(())
     }
 
-    /// Returns a new point that has at least the commits that each replacement has found.
-    async fn take_undo_point(&self, fenced: &Fenced<'_>) -> Result<PointId> {
+    /// Returns a new point that has each target with at least its commit sequence, and that a
+    /// recursive restore can list.
+    async fn take_point(&self, sequences: &[(&Target, Option<u64>)]) -> Result<Point> {
         let mut attempt_count = 0;
         loop {
             attempt_count += 1;
@@ -298,22 +279,22 @@ impl Restore {
                 let result = self.history.admin.take_point().await??;
                 attempt_count -= usize::from(result.is_catching_up);
                 let point = self.history.archive.open_point(&result.summary).await?;
-                let check = async |(target, replacement): &(&Target, PendingReplacement)| {
+                if !result.summary.is_consistent && !self.prefixes.is_empty() {
+                    self.history.list_databases(&point, &[]).await?;
+                }
+                let check = async |(target, sequence): &(&Target, Option<u64>)| {
                     let archived =
                         point.find_database(target.id).await?.map(|it| it.commit_sequence);
                     let name = target.name.as_str();
-                    ensure!(
-                        archived >= replacement.get_commit_sequence(),
-                        "it lacks the last commits of {name:?}"
-                    );
+                    ensure!(archived >= *sequence, "it lacks the last commits of {name:?}");
                     Ok(())
                 };
-                stream::iter(fenced)
+                stream::iter(sequences)
                     .map(check)
                     .buffered(super::CONCURRENT_LISTING_COUNT)
                     .try_collect::<()>()
                     .await?;
-                anyhow::Ok(result.summary.id)
+                anyhow::Ok(point)
             };
             match attempt.await {
                 Err(_) if attempt_count < MAX_POINT_ATTEMPT_COUNT => {
@@ -355,6 +336,6 @@ impl Restore {
     }
 }
 
-async fn cancel_replacements(fenced: Fenced<'_>) {
+async fn cancel_replacements(fenced: Fenced) {
     stream::iter(fenced).for_each_concurrent(None, |(_, replacement)| replacement.cancel()).await;
 }
