@@ -208,3 +208,8 @@ They failed at `fcdbd0b`. Later changes of timing gave those numbers other cours
 
 The first guess for 638517, that the audit was wrong, was itself wrong. The other seeds that tests had pinned were replaced in the same way, since a seed
 that has changed its course checks nothing.
+
+## Seed 108189 at `a5a1aa4`: the audit took an empty disk for a repaired one
+
+All files of a running node without shards were removed. The audit recovered a copy of that disk with the token of `cluster create`, which only a first start has, and so found the same map.
+The real restart had no map, which the audit reported as lost state. The copy now starts as the next process would.

@@ -149,7 +149,9 @@ impl Simulation {
             return Err("a copy of a root is damaged");
         }
         let disk = Directory::new(Arc::new(self.nodes[node].disk.copy_synced_state()));
-        let (mut copy, _) = self.recover_disk(node, &disk).expect("the copy has no planned fault");
+        let next_start = self.nodes[node].start_count + 1;
+        let (mut copy, _) =
+            self.recover_disk(node, next_start, &disk).expect("the copy has no planned fault");
         // A damaged last frame may change no log, but becomes a gap once another frame follows it.
         if copy.get_durable_lsn() != self.get_process(node).node.get_durable_lsn() {
             return Err("its WAL ends at another LSN");

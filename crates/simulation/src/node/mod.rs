@@ -151,6 +151,7 @@ impl Simulation {
     fn recover_disk(
         &mut self,
         node: usize,
+        start_number: u64,
         directory: &Directory,
     ) -> Result<(Node, CommitLoop), OpenError> {
         let identity = Identity {
@@ -160,7 +161,7 @@ impl Simulation {
         };
         let options = self.profile.storage.clone();
         // Only the first disks of the initial nodes hold the token of `cluster create`.
-        let is_founder = node < self.profile.node_count && self.nodes[node].start_count == 1;
+        let is_founder = node < self.profile.node_count && start_number == 1;
         let map = if is_founder { self.initial_map.clone() } else { self.build_seed_map() };
         let nonce = self.random.u64(..);
         let (core, commit_loop) = recover_node(directory, identity, map, options, nonce)?;
@@ -176,7 +177,7 @@ impl Simulation {
         disk.set_tears_sectors(self.profile.tears_sectors);
         self.nodes[node].start_count += 1;
         let directory = Directory::new(Arc::new(disk.clone()));
-        let result = self.recover_disk(node, &directory);
+        let result = self.recover_disk(node, self.nodes[node].start_count, &directory);
         disk.end_transient_errors();
         // The restart delay stands for the time of the recovery.
         disk.take_usage();
