@@ -26,8 +26,12 @@ shard's rooms. An empty list is then an error. The simulator's `--wake-times` ch
 
 ## Messages
 
-`send_to` inserts a row into `pagegate_outbox`. Its key is the sender's timeline and a sequence, so a restored or copied sender cannot reuse one. The receiver keeps
-one row for each sending timeline, with the highest sequence that it has applied, because deliveries to one destination are in order. A row for each message would grow without bound.
+`send_to` inserts a row into `pagegate_outbox`. Its key is the sender's timeline, its commit count and the row id, so a restored or copied sender cannot reuse one. The receiver keeps
+one row for each sending timeline, with the highest key that it has applied, because deliveries to one destination are in order. A row for each message would grow without bound.
+
+The first key was the timeline and an `AUTOINCREMENT` row id. `DELETE FROM sqlite_sequence`, a common way to reset a room, restarted that id. The receiver then took new
+messages for repeats and acknowledged them, so they were lost. A row id with the commit count in its high bits would fail after an import, whose rows have higher counts
+than their database. So the count has its own column, and the outbox needs no `AUTOINCREMENT`.
 
 The oldest pending message lowers the wake time to ten seconds after it was sent. So `list_due` also finds the rooms whose host died before a delivery.
 

@@ -64,7 +64,11 @@ fn run_script(tx: &Transaction<'_>, script: &str, version: u32) -> Result<(), Sc
     if read_version(tx)? != version - 1 {
         return Ok(());
     }
-    tx.run_without_timeout(|| tx.execute_batch(script))?;
+    // SQLite would end the script there, without an error.
+    if let Some(offset) = script.find('\0') {
+        return Err(ScriptError(format!("the script has a NUL character at byte {offset}")));
+    }
+    tx.run_without_timeout(|| tx.execute_script(script))?;
     match read_version(tx)? {
         found if (version - 1..=version).contains(&found) => {
             Ok(tx.pragma_update(None, "user_version", version)?)

@@ -166,6 +166,26 @@ async fn copy_of_a_sender_repeats_nothing_and_copy_of_a_receiver_misses_nothing(
 }
 
 #[tokio::test]
+async fn message_arrives_after_its_sender_has_reset_its_tables() {
+    let host = Host::create_in_memory();
+    let sender = acquire_room(&host, "sender").await.unwrap();
+    start_delivery(&host, &sender);
+    let scripts = [
+        "CREATE TABLE item (id INTEGER PRIMARY KEY AUTOINCREMENT)",
+        "DELETE FROM sqlite_sequence",
+        "DROP TABLE pagegate_outbox",
+    ];
+    for script in scripts {
+        let call: Call<()> = sender.transaction(move |tx| tx.execute_batch(script));
+        call.durable().await.unwrap();
+        send_text(&sender, "receiver", script).durable().await.unwrap();
+        wait_for_empty_outbox(&sender).await;
+    }
+    let rows = read_rows(&acquire_room(&host, "receiver").await.unwrap(), "received").await;
+    assert_eq!(Vec::from_iter(rows.into_iter().map(|it| it.1)), scripts);
+}
+
+#[tokio::test]
 async fn invalid_message_or_delivery_is_refused() {
     let (host, other_host) = (Host::create_in_memory(), Host::create_in_memory());
     let sender = acquire_room(&host, "sender").await.unwrap();

@@ -119,6 +119,8 @@ async fn failed_migration_leaves_nothing_and_keeps_the_earlier_ones() {
         ("INSERT INTO log VALUES (7); PRAGMA foreign_keys = OFF", "foreign_keys"),
         ("INSERT INTO log VALUES (7); PRAGMA user_version = 40", "user_version"),
         ("BEGIN; INSERT INTO log VALUES (7)", "left a transaction open"),
+        ("INSERT INTO log VALUES (7);\0INSERT INTO log VALUES (8)", "NUL character at byte 27"),
+        ("INSERT INTO log VALUES (7); SELECT json(column1) FROM (VALUES ('1'), ('{'))", "JSON"),
     ];
     for (script, expected_reason) in scripts {
         let settings =

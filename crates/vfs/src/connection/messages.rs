@@ -1,10 +1,12 @@
 //! The tables of messages between databases, and the deliveries that carry their rows.
 //!
 //! Invariants:
-//! 1. An outbox row keeps the timeline of its commit. Within a timeline no durable sequence repeats, so
-//!    the pair identifies a message, also in a copy or a restored state of its sender.
+//! 1. An outbox row keeps its timeline and the number of commits before its own. With its `sequence`,
+//!    which orders the pending rows, they identify a message, also in a copy or a restored state of
+//!    its sender. No SQL can lower the commit count, so a durable message's key is never reused.
 //! 2. A delivery has the oldest pending rows for one destination, in order. So a receiver that has
-//!    applied a sequence has applied all lower ones of that timeline that were addressed to it.
+//!    applied a `(commit_count, sequence)` has applied all lower ones of that timeline that were
+//!    addressed to it.
 //! 3. The inbox is keyed by the receiver's name too, because a copy of it gets other messages.
 //!
 //! The caller releases a delivery, and an acknowledgement, only once its call is durable.
@@ -29,11 +31,11 @@ const DELIVERY_MAGIC: &[u8; 8] = b"PGDELIVR";
 const DELIVERY_VERSION: u32 = 1;
 
 const CREATE_OUTBOX_SQL: &str = "
-    CREATE TABLE main.pagegate_outbox (sequence INTEGER PRIMARY KEY AUTOINCREMENT, \
-        destination TEXT NOT NULL, timeline INTEGER NOT NULL, send_ms INTEGER NOT NULL, payload NOT NULL);
+    CREATE TABLE main.pagegate_outbox (sequence INTEGER PRIMARY KEY, destination TEXT NOT NULL, \
+        timeline INTEGER NOT NULL, commit_count INTEGER NOT NULL, send_ms INTEGER NOT NULL, payload NOT NULL);
     CREATE INDEX main.pagegate_outbox_destination ON pagegate_outbox (destination)";
 const CREATE_INBOX_SQL: &str = "CREATE TABLE main.pagegate_inbox (timeline INTEGER, receiver TEXT, \
-    sequence INTEGER NOT NULL, PRIMARY KEY (timeline, receiver)) WITHOUT ROWID";
+    commit_count INTEGER NOT NULL, sequence INTEGER NOT NULL, PRIMARY KEY (timeline, receiver)) WITHOUT ROWID";
 
 /// The contents of a message, of at most 1 MiB. It arrives in the form in which it was sent.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -95,8 +97,10 @@ pub struct Delivery {
     pub bytes: Vec<u8>,
 }
 
-/// The timeline, the sequence, whether the payload is text, and its bytes.
-type EncodedRow = (i64, i64, bool, Vec<u8>);
+/// The timeline, the commit count and the sequence.
+type MessageKey = (i64, i64, i64);
+/// The key, whether the payload is text, and its bytes.
+type EncodedRow = (MessageKey, bool, Vec<u8>);
 /// The cluster, the sender, the destination and the rows.
 type EncodedDelivery = (ClusterId, DatabaseName, DatabaseName, Vec<EncodedRow>);
 
@@ -142,16 +146,21 @@ impl Transaction<'_> {
         }
         let generation = self.state.file.borrow().get_generation().clone();
         let (timeline, row_id) = (generation.get_timeline().0 as i64, self.last_insert_rowid());
+        let commit_count = generation.get_committed() as i64;
         let send_ms = convert_to_wake_time(SystemTime::now()).to_unix_ms() as i64;
         self.write_wake_tables(|| {
             if !self.raw.table_exists(Some("main"), OUTBOX_NAME)? {
                 self.raw.execute_batch(CREATE_OUTBOX_SQL)?;
             }
-            let sql = "INSERT INTO main.pagegate_outbox VALUES (NULL, ?, ?, ?, ?)";
+            let sql = "INSERT INTO main.pagegate_outbox VALUES (NULL, ?, ?, ?, ?, ?)";
             let mut statement = self.raw.prepare_cached(sql)?;
             match &payload {
-                Payload::Text(text) => statement.execute((name, timeline, send_ms, text)),
-                Payload::Bytes(bytes) => statement.execute((name, timeline, send_ms, bytes)),
+                Payload::Text(text) => {
+                    statement.execute((name, timeline, commit_count, send_ms, text))
+                }
+                Payload::Bytes(bytes) => {
+                    statement.execute((name, timeline, commit_count, send_ms, bytes))
+                }
             }
         })?;
         // SAFETY: the connection is open.
@@ -178,7 +187,7 @@ impl Transaction<'_> {
     }
 
     fn read_delivery(&self, destination: DatabaseName) -> Result<Delivery> {
-        let sql = "SELECT timeline, sequence, payload FROM main.pagegate_outbox \
+        let sql = "SELECT timeline, commit_count, sequence, payload FROM main.pagegate_outbox \
                    WHERE destination = ? ORDER BY sequence";
         let mut statement = self.raw.prepare_cached(sql)?;
         let mut query = statement.query([destination.as_str()])?;
@@ -187,10 +196,11 @@ impl Transaction<'_> {
             && byte_count < DELIVERY_BYTES
             && let Some(row) = query.next()?
         {
-            let value = row.get_ref(2)?;
+            let value = row.get_ref(3)?;
             let payload = value.as_bytes()?.to_vec();
             byte_count += payload.len();
-            rows.push((row.get(0)?, row.get(1)?, matches!(value, ValueRef::Text(_)), payload));
+            let key = (row.get(0)?, row.get(1)?, row.get(2)?);
+            rows.push((key, matches!(value, ValueRef::Text(_)), payload));
         }
         let delivery = (self.get_cluster_id()?, self.get_own_name(), &destination, rows);
         let bytes = codec::encode_file(DELIVERY_MAGIC, DELIVERY_VERSION, &delivery);
@@ -202,9 +212,10 @@ impl Transaction<'_> {
     pub fn remove_delivery(&self, bytes: &[u8]) -> Result<()> {
         let (.., rows) = decode_delivery(bytes)?;
         self.write_wake_tables(|| {
-            let sql = "DELETE FROM main.pagegate_outbox WHERE sequence = ?";
+            let sql = "DELETE FROM main.pagegate_outbox \
+                       WHERE timeline = ? AND commit_count = ? AND sequence = ?";
             let mut statement = self.raw.prepare_cached(sql)?;
-            rows.iter().try_for_each(|(_, sequence, ..)| statement.execute([sequence]).map(drop))
+            rows.iter().try_for_each(|&(key, ..)| statement.execute(key).map(drop))
         })
     }
 
@@ -223,11 +234,12 @@ impl Transaction<'_> {
         if !self.raw.table_exists(Some("main"), "pagegate_inbox")? {
             self.raw.execute_batch(CREATE_INBOX_SQL)?;
         }
-        let sql = "INSERT INTO main.pagegate_inbox VALUES (?1, ?2, ?3) \
-                   ON CONFLICT (timeline, receiver) DO UPDATE SET sequence = ?3 WHERE sequence < ?3 RETURNING 1";
+        let sql = "INSERT INTO main.pagegate_inbox VALUES (?1, ?2, ?3, ?4) \
+                   ON CONFLICT (timeline, receiver) DO UPDATE SET commit_count = ?3, sequence = ?4 \
+                   WHERE (commit_count, sequence) < (?3, ?4) RETURNING 1";
         let (mut statement, mut messages) = (self.raw.prepare_cached(sql)?, Vec::new());
-        for (timeline, sequence, is_text, payload) in rows {
-            let key = (timeline, own_name.as_str(), sequence);
+        for ((timeline, commit_count, sequence), is_text, payload) in rows {
+            let key = (timeline, own_name.as_str(), commit_count, sequence);
             if statement.query_one(key, |_| Ok(())).optional()?.is_some() {
                 let payload = match is_text {
                     true => Payload::Text(String::from_utf8(payload).map_err(build_misuse_error)?),

@@ -6,7 +6,8 @@ use std::fmt;
 use std::rc::Rc;
 
 use rusqlite::blob::Blob;
-use rusqlite::{Connection, ErrorCode, Name, Params, Result, Row, ToSql, ffi};
+use rusqlite::fallible_iterator::FallibleIterator;
+use rusqlite::{Batch, Connection, ErrorCode, Name, Params, Result, Row, ToSql, ffi};
 
 use super::authorizer::record_table_write;
 use super::state::{CacheFlush, ConnectionState, ImplicitRollback, Phase};
@@ -78,6 +79,17 @@ impl<'a> Transaction<'a> {
     /// As [`Connection::execute_batch`], which caches nothing.
     pub fn execute_batch(&self, sql: &str) -> Result<()> {
         self.raw.execute_batch(sql).map_err(|error| self.explain_error(error))
+    }
+
+    /// Runs each statement of `sql` to its end. [`Self::execute_batch`] stops one at its first row.
+    #[doc(hidden)]
+    pub fn execute_script(&self, sql: &str) -> Result<()> {
+        let result = Batch::new(self.raw, sql).for_each(|mut statement| {
+            let mut rows = statement.raw_query();
+            while rows.next()?.is_some() {}
+            Ok(())
+        });
+        result.map_err(|error| self.explain_error(error))
     }
 
     /// As [`Connection::query_row`].
