@@ -120,10 +120,8 @@ impl LocalGeneration {
             let remainder = pages.iter().skip(retainable_count);
             let local_count =
                 remainder.take_while(|index| cache.allocate_local_page(**index)).count();
-            // In a full cache, each page that is read ahead would displace one that has been used.
-            let is_full = !cache.can_grow() && !cache.allocate_local_page(page_index);
             // While space or the link is scarce, only a transaction that keeps missing reads ahead.
-            if retainable_count + local_count < pages.len() || is_full || is_congested {
+            if retainable_count + local_count < pages.len() || is_congested {
                 let max_count = 4_usize.saturating_pow(miss_count);
                 pages = plan_read_ahead(&cache, max_count.min(retainable_count + local_count));
             }

@@ -381,11 +381,6 @@ impl PageCache {
             || self.local.write(page_index, std::slice::from_ref(page))
     }
 
-    /// Returns whether a page can be added without an eviction.
-    pub(crate) fn can_grow(&self) -> bool {
-        self.budget.can_grow(self.table.count_pages())
-    }
-
     /// Returns how many fetched pages memory can keep if the local files have no space for them.
     pub fn count_retainable_pages(&mut self) -> usize {
         if self.can_keep_pinned_page() {
