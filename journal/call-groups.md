@@ -40,9 +40,9 @@ One run, on two idle host cores: 500 rooms get 80,000 commits/s, then 320,000 fo
 [The earlier run](queue-delay.md#measured), at 1.2 times the capacity of another machine, had 560 ms, and 81 to 261 ms for quiet rooms. The goal of 500 ms is still missed. At 1.7 times the capacity
 of two disturbed cores all rooms had 1 to 1.8 s. There the application's one submitting thread probably fell behind, which admission cannot see.
 
-## What still fails
+## A flusher that falls behind
 
-**Beyond its capacity a host with 16 cores can withhold tickets until the overload ends.** At 1,440,000 commits/s for 5 s, four of six runs fell to 550,000 to 770,000 durable commits/s, with a p99 of 3.6 to 6.5 s.
+Beyond its capacity a host with 16 cores withheld tickets until the overload ended. At 1,440,000 commits/s for 5 s, four of six runs fell to 550,000 to 770,000 durable commits/s, with a p99 of 3.6 to 6.5 s.
 One of three runs did so at 1,200,000/s. The tickets resolved in a burst afterwards.
 
 I blamed connections that a successor holds while its thread has lost its lane, and gave such a task priority. That was wrong: three alternating runs opened 57 to 85 connections without the change and
@@ -50,6 +50,16 @@ I blamed connections that a successor holds while its thread has lost its lane, 
 
 A time table of the state, on 12 shared cores, points to the flushers. Each ran for 0.24 of the time and waited for a core for 0.6, beside 27 library threads. The acknowledgement's p99 was 6.9 s
 while the nodes were mostly idle, and the flushers' profile had commits but hardly any acknowledgements. A round takes all waiting commits and then reads the sockets once, so a flusher that is
-behind probably stays behind. Nothing slows the lanes before the backlog's limit.
+behind stays behind. Nothing slowed the lanes before the backlog's limit.
 
-To try next: bound the commits of a round, and let a lane sleep between two tasks while its shard of the inbox is long. Lanes at a lower priority may also do it; that was measured only at 600,000/s.
+A lane now sleeps for 1 ms between two tasks while its shard of the inbox is long. That leaves a core to the flusher and bounds its round. The excess waits in the databases' queues, where admission sees it.
+`peak.toml --actors 500 --burst 2000@0s+4s --host-threads 12 --host-cores 6` shows the state on a small machine. These runs offered 1,000,000 commits/s on a busy one, whose speed varied by half:
+
+| Pause above | Durable commits/s, thousands | The acknowledgement's p99, ms | Peak backlog, MiB |
+|---|---|---|---|
+| Never (an earlier commit) | 121, 185, 810, 101 | 6,271, 5,104, 275, 5,583 | 349, 295, 73, 407 |
+| 256 commits | 495, 567, 545, 480, 455 | 47, 45, 78, 36, 30 | 4 to 16 |
+| **1,024 commits** | 654, 600, 537 | 45, 58, 77 | 8 to 15 |
+
+The pause leaves cores idle, and the one run without it that did not fall behind was the fastest. The large machine has not run it, so its effect at 1,200,000 commits/s is unknown. At 600,000/s a round
+finds about 30 commits in a shard. Tickets still took 2 to 3 s in these runs, mostly before their calls, because the benchmark's actors were behind their schedule.

@@ -17,7 +17,7 @@ Only 1% of the databases were verified. Figures are medians over the seconds of 
 | `transaction`: ticket p99, ms | 34.6, 48.5\*, 38.8 | 35.8, 34.1, 34.5 |
 | Handler: host us | | 17.3, 18.9, 17.2 |
 | Handler: ticket p99, ms | | 30.9, 34.8, 32.2 |
-| `transaction`, 1,200,000/s for 5 s: durable/s | 890,000, 850,000\*, 980,000 | [990,000 and falling](call-groups.md#what-still-fails), 1,195,000, 1,192,000 |
+| `transaction`, 1,200,000/s for 5 s: durable/s | 890,000, 850,000\*, 980,000 | [990,000 and falling](call-groups.md#a-flusher-that-falls-behind), 1,195,000, 1,192,000 |
 | The same: p99 of each second, ms | 600 to 2,200 | 290 to 2,650; 77 to 104; 56 to 106 |
 | Handler, the same: p99 of each second, ms | | 80 to 105; 75 to 164; 59 to 109 |
 
@@ -96,10 +96,14 @@ Single runs on the large machine, with 1 MiB.
 | `synchronized-ticks.toml` | 43 | 30 | 46.5; stock SQLite alone has 32.6 |
 | `value-stream.toml` with 5 MiB, 2,000 values/s | 6,700 | | **It completes 870/s, and tickets time out** |
 
-Values of 64 KiB on four cores reach 300 to 335 MiB/s, with the host at 2.2 cores, each node at 1.5 of two, and a growing backlog. Neither was profiled.
+Values of 64 KiB on four cores reach 300 to 335 MiB/s, with the host at 2.2 cores, each node at 1.5 of two, and a growing backlog.
 
 Updates of random rows, in rooms of three times the caches' size, still fetched 44 KiB for each commit. A full cache counted half of its own pages as space for the read-ahead of 16.
-A first miss in a full cache now fetches one page. A test bounds the pages of a point lookup at two; the load has not run again.
+Fetching one page for a first miss in a full cache held a lookup below two pages, but **was reverted**: a scan after such lookups then fetched 657 or 955 pages in three of five runs of
+`rooms_with_few_cached_pages_fetch_little_more_than_they_read`, and stayed within its limit in all 16 without the change. The cause was not found.
+
+Large values have not become slower. With 96 rooms of `value-stream.toml` on three busy cores, `6b0ab66` cost 2,720 and 2,260 us for each value, and the present code 2,180 and 2,280, alternately.
+That profile is flat too: copies 12%, the kernel's wake-ups for the three connections 9%, and TLS 4%.
 
 ## What stands in the way
 
