@@ -15,3 +15,6 @@ because it would hide a member that never catches up. So was ignoring the report
 `gaps_of_a_reconnect_do_not_hide_that_no_acknowledgement_arrives`.
 
 **Failed attempt.** The command at first waited up to 10 minutes for such owners to stop. That left `status` and the alerts wrong, and delayed the error for hosts that are really cut off, so it was undone.
+
+**Later.** A member that waits for a peer or for the operator now answers with a refusal, and is no longer reported. The test waited for that report, and so failed every time.
+It now causes the report with a partition of the hosts, and ends the partition just before the command.

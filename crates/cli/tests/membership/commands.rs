@@ -252,11 +252,17 @@ async fn accept_loss_succeeds_beside_the_owner_of_the_lost_commits() {
     cluster.inject_fault(Some(2), Fault::Clear).await;
     [0, 1].into_iter().for_each(|index| cluster.start_node(index).unwrap());
     wait_for_status(&cluster, "the loss is reported", ClusterStatus::has_unaccepted_loss).await;
+    // A member that waits for the operator answers with a refusal, so only a partition makes it silent.
+    for index in [0, 1] {
+        let fault = Fault::Partition { hosts: true, nodes: Vec::new(), duration: UNTIL_CLEARED };
+        cluster.inject_fault(Some(index), fault).await;
+    }
     let ticket = ledger.commit_next().await.unwrap();
     wait_for_status(&cluster, "the owner reports the members", |status| {
         status.nodes[2].status.as_ref().is_some_and(|it| !it.nodes_silent_for_hosts.is_empty())
     })
     .await;
+    cluster.inject_fault(None, Fault::Clear).await;
     cluster.build_command(&["cluster", "accept-loss"]).expect_success().await;
     assert_eq!(cluster.get_admin().get_cluster_status().await.unavailable_shards, 0);
     assert!(ticket.await.is_err());
