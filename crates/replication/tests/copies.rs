@@ -490,6 +490,28 @@ fn a_closed_connection_ends_no_copy_from_another_peer() {
 }
 
 #[test]
+fn a_part_counts_after_a_second_in_which_only_the_other_peer_was_connected() {
+    let mut receiver = Receiver::start(&[build_summary(0, 300 * MIB)], &[]);
+    receiver.deliver_part(0);
+    receiver.run_for(SECOND, Some(receiver.output.requests[0].node));
+    receiver.deliver_part(1);
+    let Receiver { replica, output, now } = &mut receiver;
+    let nodes = [output.requests[0].node, output.requests[1].node];
+    nodes.into_iter().for_each(|node| replica.handle_link(node, false, *now, output));
+    replica.handle_closed_connection(nodes[0], *now, output);
+    replica.handle_link(nodes[0], true, *now, output);
+    receiver.run_for(SECOND, Some(nodes[1]));
+    receiver.replica.handle_link(nodes[1], true, receiver.now, &mut receiver.output);
+    receiver.deliver_part(1);
+    receiver.run_for(SECOND / 10, None);
+    // A source keeps no state, so a copy continues by a request for the next page.
+    let first_pages = receiver.output.requests.iter().map(|it| it.logs[0].first_page);
+    assert_eq!(first_pages.collect::<Vec<_>>(), [None, Some(1), Some(2), Some(3)]);
+    let [(_, byte_count)] = receiver.replica.list_partial_copies()[..] else { panic!("no copy") };
+    assert_eq!(byte_count / PAGE_SIZE as u64, 3);
+}
+
+#[test]
 fn a_log_stays_incomplete_until_each_peer_has_answered_that_it_has_nothing() {
     for stalled_peers in [&PEERS[..], &PEERS[..1], &PEERS[1..]] {
         let mut receiver = Receiver::start(&[], &[build_summary(0, MIB)]);
