@@ -40,7 +40,7 @@ assert.equal(waitForDurability(), 1);
 insertAll(5n);
 assert.equal(waitForDurability(), 1);
 
-runCommand(["sql", name], "SELECT 1;");
+runCommand(["sql", name], "BEGIN; COMMIT;");
 const stopped = { code: "SQLITE_IOERR_VNODE" };
 assert.throws(() => {
   insertAll(99n);

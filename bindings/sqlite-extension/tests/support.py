@@ -67,9 +67,9 @@ class Cluster:
         return self.run_program([self.binary, *arguments], stdin).stdout
 
     def recover_rows(self, name: str, sql: str) -> list[str]:
-        """Runs `sql` in a new process, from the store alone. That fences the owner."""
+        """Runs `sql` in a new process, from the store alone. Its BEGIN fences the owner."""
         status, *rows = self.run_command(
-            "sql", name, stdin=f"PRAGMA integrity_check; {sql};"
+            "sql", name, stdin=f"BEGIN; COMMIT; PRAGMA integrity_check; {sql};"
         ).splitlines()
         assert status == "ok"
         return rows

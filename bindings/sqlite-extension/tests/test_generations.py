@@ -318,7 +318,7 @@ def test_concurrent_opens_share_a_timeout(cluster: Cluster, name: str, is_reopen
     thread_count, uri = 30, cluster.build_uri(name, open_timeout="2s")
     wait_until(lambda: try_open(uri if is_reopen else uri.replace("room", "other", 1)))
     if is_reopen:
-        cluster.run_command("sql", name)
+        cluster.run_command("sql", name, stdin="BEGIN; COMMIT;")
         wait_until(lambda: not try_open(uri))
 
     def measure_failure_time(_: int) -> float:

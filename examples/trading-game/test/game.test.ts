@@ -152,7 +152,7 @@ test("trades are shown only once durable, and happen exactly once across failure
     await waitForText(ada, "#offers", "14 gold");
     if (process.env.SCREENSHOT_PATH)
       await ada.screenshot({ path: process.env.SCREENSHOT_PATH, fullPage: true });
-    const query = "SELECT count(*) FROM trade; SELECT * FROM player ORDER BY name;";
+    const query = "BEGIN; COMMIT; SELECT count(*) FROM trade; SELECT * FROM player ORDER BY name;";
     const output = execFileSync(
       process.env.PAGEGATE_BINARY ?? "pagegate",
       ["sql", "trading-game/harbor", "--cluster", join(dataDirectory, "cluster.toml")],
