@@ -102,6 +102,7 @@ the [manual](../README.md) describes the current product.
 - [Gaps in the tests](test-gaps.md)
 - [Where the time goes: `fcdbd0b` at full size](time-table-fcdbd0b.md)
 - [Where the time goes: one host at peak load, after the redesigns](time-table-format-3.md)
+- [Where the time goes: one host at peak load, with the archive](time-table-history.md)
 - [How the benchmark shows where the time goes](time-table.md)
 - [Transport: TLS framing, injected latency and TCP timeouts](transport.md)
 - [Wake times, and messages between rooms](wake-times.md)

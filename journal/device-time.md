@@ -49,7 +49,7 @@ would then cost the device an operation. Segments still go through the cache.
 
 ## Changes
 
-- **An fsync counts as three operations.** The file system also writes the inode or its journal, and the kernel counts the flush as a write too. Groups are now at least 1.33 ms apart by
+- **An fsync counted as three operations, which was [undone](time-table-history.md).** The file system also writes the inode or its journal, and the kernel counts the flush as a write too. Groups are now at least 1.33 ms apart by
   default, instead of 0.67. See [the capped disk](#a-disk-with-capped-operations).
 - **Groups may take a tenth of a node's cores.** The WAL's thread spends 175 us on each, which is 0.4 us for each commit. On [nodes of two cores](small-fleet.md) a commit cost
   13 us, mostly for groups and packets. The interval now also grows with the connections that a group answers, divided by the cores. This part has not been measured on such nodes.
