@@ -165,7 +165,7 @@ def compare_program(cluster: Cluster, name: str, program: Program) -> None:
     assert program(remote_uri) == program(local_uri)
     wait_for_durability(connect(remote_uri))
     # SQLite's own bugs can damage an index, so this read has no integrity check.
-    stored = cluster.run_command("sql", name, stdin=f"{DIGEST};")
+    stored = cluster.run_command("sql", name, stdin=f"BEGIN; COMMIT; {DIGEST};")
     assert stored == f"{query_value(connect(local_uri), DIGEST)}\n"
 
 
