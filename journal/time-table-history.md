@@ -30,4 +30,16 @@ in any second around the node's return. That is two old runs and one new; the ot
 Its median acknowledgement took 0.8 to 1.8 ms longer, with or without the archive. The suspect was [counting an fsync as three operations](device-time.md#a-disk-with-capped-operations), which makes groups
 1.33 to 2 ms apart on every disk, for a gain on capped disks that had only been calculated. An fsync counts as one again, and the manual tells users of a capped disk to halve the setting.
 
+`d73c257`, which has that change, then alternated with `6b0ab66` on another machine: 1 MiB on the disk, 15 s, no archive, 5% verified, at most 1.2% steal.
+
+| Milliseconds, p50 / p99 | Old 1 | New 1 | Old 2 | New 2 | Old 3 | New 3 |
+|---|--:|--:|--:|--:|--:|--:|
+| **Ticket** | 36.9 / 51.5 | 33.4 / **68.2** | 31.5 / 40.0 | 31.1 / **77.4** | 30.9 / 39.2 | 30.1 / 35.8 |
+| Bare probe | 26.3 / 29.8 | 26.2 / 38.2 | 26.1 / 28.6 | 26.0 / 37.1 | 25.9 / 28.9 | 26.0 / 28.0 |
+| Acknowledgement | 30.1 / 39.3 | 28.7 / 58.0 | 27.6 / 32.7 | 27.5 / 70.1 | 27.3 / 32.5 | 27.0 / 30.8 |
+| Host; replica CPU, us | 23.2; 2.56 | 19.6; 2.32 | 21.2; 2.38 | 19.1; 2.42 | 20.6; 2.35 | 18.2; 2.44 |
+
+The median is no longer worse, and the host's CPU is a tenth lower. **The p99 was worse in two of three runs, and the cause is unknown.** The probe was slow in those two, as in
+[a device's slow episodes](device-time.md#a-device-that-limits-its-bandwidth). But it was slower beside the new code in four of all five pairs, so the new code may cause that, for example by its faster seeding just before.
+
 The archive's cost is not separated: those runs had other lengths, and the disk's own tail varied by more than the 2 ms in question.
