@@ -285,6 +285,9 @@ impl Controller {
                     operator::update_recovery(self, &recovery, namespaces.as_deref()).await?;
                 Ok(codec::encode(&version))
             }
+            OperatorRequest::UpdateRestore(step) => {
+                operator::update_restore(self, &step).await.map(|restore| codec::encode(&restore))
+            }
             OperatorRequest::RevokeCredential { id, time_ms } => {
                 let update = |table: &mut AccessTable| table.revoke_credential(&id, time_ms);
                 operator::update_access(self, "revoke-credential", update)

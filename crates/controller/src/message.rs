@@ -5,6 +5,7 @@ use std::fmt;
 use std::sync::Arc;
 
 use pagegate_protocol::access::{HostIdentity, Label, Recovery};
+use pagegate_protocol::restore::RestoreStep;
 use pagegate_protocol::{ClusterMap, MapDifference, NodeId, Role, ShardHistory, ShardId};
 use serde::{Deserialize, Serialize};
 
@@ -68,6 +69,8 @@ pub enum OperatorRequest {
     /// To the leader: begins a recovery with these namespaces, or ends it with `None`. The response is
     /// the version of a map with that change.
     UpdateRecovery(Recovery, Option<Vec<Label>>),
+    /// To the leader. The response is the `Option<Restore>` that the map has after the step.
+    UpdateRestore(RestoreStep),
 }
 
 impl OperatorRequest {

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use pagegate_protocol::access::{AccessTable, HostIdentity, Label, Recovery};
+use pagegate_protocol::restore::{Restore, RestoreStep};
 use pagegate_protocol::{ClusterMap, NodeId, NodeInfo, ShardHistory, ShardId};
 use pagegate_transport::config::validate_address;
 
@@ -140,6 +141,20 @@ pub async fn update_recovery(
         Arc::make_mut(&mut map.access).update_recovery(recovery, namespaces)?;
         map.version += u64::from(map.access.version != previous_version);
         Ok(map.version)
+    })
+    .await
+}
+
+/// Returns the restore that the map records after [`AccessTable::update_restore`].
+pub async fn update_restore(
+    controller: &Controller,
+    step: &RestoreStep,
+) -> Result<Option<Restore>, Refusal> {
+    update_map(controller, |map, _| {
+        let previous_version = map.access.version;
+        Arc::make_mut(&mut map.access).update_restore(step);
+        map.version += u64::from(map.access.version != previous_version);
+        Ok(map.access.restore.clone())
     })
     .await
 }

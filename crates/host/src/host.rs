@@ -246,10 +246,23 @@ impl Host {
 
     /// Fences the owner and deletes the database, unless its scheduler epoch is above `epoch`.
     pub async fn delete(&self, name: DatabaseName, epoch: Option<u64>) -> Result<(), Error> {
-        let store = self.get_writable_store()?;
+        self.run_delete(OpenRequest { epoch, ..build_open_request(name, OpenMode::Delete) }).await
+    }
+
+    /// As [`Self::delete`], for a database that the restore `restore_number` may have locked.
+    pub async fn delete_in_restore(
+        &self,
+        name: DatabaseName,
+        restore_number: u32,
+    ) -> Result<(), Error> {
+        let request = build_open_request(name, OpenMode::Delete);
+        self.run_delete(OpenRequest { restore_number, ..request }).await
+    }
+
+    async fn run_delete(&self, request: OpenRequest) -> Result<(), Error> {
+        let (store, name) = (self.get_writable_store()?, request.name.clone());
         let deadline = self.wait_for_pending_closes(&name).await?;
         self.discard_local_state(&name);
-        let request = OpenRequest { epoch, ..build_open_request(name.clone(), OpenMode::Delete) };
         let flusher = store.select_flusher();
         let (writer, _) = open_in_epoch(store, flusher, request, deadline).await?;
         drop(writer);
@@ -277,7 +290,7 @@ impl Host {
     /// opens wait until the result is used or dropped.
     pub async fn open_upload(&self, name: DatabaseName, mode: UploadMode) -> Result<Upload, Error> {
         let store = self.get_writable_store()?;
-        if mode == UploadMode::Replace {
+        if mode != UploadMode::Create {
             self.wait_for_pending_closes(&name).await?;
         }
         Upload::open(store.clone(), self.local_files.clone(), name, mode).await

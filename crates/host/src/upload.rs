@@ -43,6 +43,8 @@ pub enum UploadMode {
     /// Fails with [`Error::AlreadyExists`], and leaves its owner running.
     Create,
     Replace,
+    /// As `Replace`, for the restore with this number, which locks the database.
+    Restore(u32),
 }
 
 /// The generation of an upload, before its commit.
@@ -70,15 +72,18 @@ impl Upload {
         let promised = wait_for_members(&store, &flusher, &name).await;
         let (writer, opened) = match mode {
             UploadMode::Create => open_absent_database(&store, &flusher, &name, promised).await?,
-            UploadMode::Replace => {
-                let request = build_open_request(name.clone(), OpenMode::Replace);
+            UploadMode::Replace | UploadMode::Restore(_) => {
+                let mut request = build_open_request(name.clone(), OpenMode::Replace);
+                if let UploadMode::Restore(number) = mode {
+                    request.restore_number = number;
+                }
                 flusher.open(request, store.config.open_timeout, store.create_account()).await?
             }
         };
         let writer = Arc::new(writer);
         let start_renewal =
             || AbortOnDropHandle::new(store.runtime.handle.spawn(renew_lease(writer.clone())));
-        let _lease_renewal = (mode == UploadMode::Replace).then(start_renewal);
+        let _lease_renewal = (mode != UploadMode::Create).then(start_renewal);
         let (state, has_committed) = (opened.state, false);
         Ok(Self {
             store,

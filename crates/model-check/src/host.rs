@@ -192,6 +192,7 @@ impl Host {
                     cached_head_hash: None,
                     copy: None,
                     is_unconditional: false,
+                    restore_number: 0,
                 };
                 client.open(id, request, now, output);
             }

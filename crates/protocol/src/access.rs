@@ -12,7 +12,8 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
-use crate::NamespaceId;
+use crate::restore::Restore;
+use crate::{ClusterId, NamespaceId};
 
 const MAX_LABEL_BYTES: usize = 64;
 /// Every node writes the whole map at each change.
@@ -112,7 +113,7 @@ pub enum AccessRefusal {
 /// The point of another cluster's archive from which a cluster is being filled.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Recovery {
-    pub cluster_id: crate::ClusterId,
+    pub cluster_id: ClusterId,
     pub point: String,
 }
 
@@ -124,6 +125,9 @@ pub struct AccessTable {
     credentials: Vec<CredentialEntry>,
     /// While it is set, the nodes refuse every host, which would otherwise create a missing room.
     pub recovery: Option<Recovery>,
+    pub restore: Option<Restore>,
+    /// The clusters from which this one was restored or recovered. It expires their archives.
+    pub former_cluster_ids: Vec<ClusterId>,
 }
 
 impl AccessTable {
@@ -183,8 +187,16 @@ impl AccessTable {
         if self.recovery.is_some() != namespaces.is_some() {
             (self.recovery, self.version) =
                 (namespaces.map(|_| recovery.clone()), self.version + 1);
+            self.add_former_cluster(recovery.cluster_id);
         }
         Ok(())
+    }
+
+    pub fn add_former_cluster(&mut self, id: ClusterId) {
+        if !self.former_cluster_ids.contains(&id) {
+            self.former_cluster_ids.push(id);
+            self.version += 1;
+        }
     }
 
     /// Adds a namespace that the table lacks. A failure changes nothing.

@@ -21,7 +21,7 @@ enum EncodedKind {
     StartFormat2 { name: DatabaseName, exists: bool, issues_tickets: bool, loss_marker: u32 },
     Close,
     WakeBatch(Option<WakeTime>),
-    StartReplacement { name: DatabaseName, exists: bool, loss_marker: u32 },
+    StartReplacement { name: DatabaseName, exists: bool, loss_marker: u32, restore_number: u32 },
 }
 
 #[derive(Serialize, Deserialize)]
@@ -46,8 +46,8 @@ impl From<RecordKind> for EncodedKind {
                 StartFormat::Version2 { issues_tickets, loss_marker } => {
                     Self::StartFormat2 { name, exists, issues_tickets, loss_marker }
                 }
-                StartFormat::Replacement { loss_marker } => {
-                    Self::StartReplacement { name, exists, loss_marker }
+                StartFormat::Replacement { loss_marker, restore_number } => {
+                    Self::StartReplacement { name, exists, loss_marker, restore_number }
                 }
             },
             RecordKind::Close => Self::Close,
@@ -68,8 +68,9 @@ impl From<EncodedKind> for RecordKind {
                 let format = StartFormat::Version2 { issues_tickets, loss_marker };
                 Self::Start { name, exists, format }
             }
-            EncodedKind::StartReplacement { name, exists, loss_marker } => {
-                Self::Start { name, exists, format: StartFormat::Replacement { loss_marker } }
+            EncodedKind::StartReplacement { name, exists, loss_marker, restore_number } => {
+                let format = StartFormat::Replacement { loss_marker, restore_number };
+                Self::Start { name, exists, format }
             }
             EncodedKind::Close => Self::Close,
             EncodedKind::WakeBatch(time) => Self::WakeBatch(time),
@@ -110,7 +111,8 @@ enum EncodedState {
     NamedFormat1(DatabaseName, StateFormat1),
     Format2(StateFormat2),
     WithWakeTime(StateFormat2, WakeTime),
-    Replacing(StateFormat2, Option<WakeTime>),
+    /// With `is_replacing` and `restore_number`.
+    Replacing(StateFormat2, Option<WakeTime>, (bool, u32)),
 }
 
 #[derive(Serialize, Deserialize)]
@@ -150,6 +152,7 @@ impl From<&LogState> for EncodedState {
             is_closed,
             wake_time,
             is_replacing,
+            restore_number,
         }) = state.lineage.as_deref()
         else {
             let history = history.map(|entry| (entry.last, entry.commit_sequence)).collect();
@@ -175,7 +178,9 @@ impl From<&LogState> for EncodedState {
             is_closed,
         };
         match wake_time {
-            _ if is_replacing => Self::Replacing(fields, wake_time),
+            _ if is_replacing || restore_number > 0 => {
+                Self::Replacing(fields, wake_time, (is_replacing, restore_number))
+            }
             Some(time) => Self::WithWakeTime(fields, time),
             None => Self::Format2(fields),
         }
@@ -193,7 +198,12 @@ impl StateFormat1 {
 }
 
 impl StateFormat2 {
-    fn into_state(self, head: Head, wake_time: Option<WakeTime>, is_replacing: bool) -> LogState {
+    fn into_state(
+        self,
+        head: Head,
+        wake_time: Option<WakeTime>,
+        (is_replacing, restore_number): (bool, u32),
+    ) -> LogState {
         let Self { name, exists, file_size, commit_sequence, history, .. } = self;
         let Self { timeline, loss_marker, creator, last_expired, is_closed, .. } = self;
         let decode_entry = |(first, last, commit_sequence): (_, Option<_>, _)| HistoryEntry {
@@ -211,6 +221,7 @@ impl StateFormat2 {
             is_closed,
             wake_time,
             is_replacing,
+            restore_number,
         };
         let lineage = Some(Box::new(lineage));
         LogState { head, name, exists, file_size, commit_sequence, history, lineage }
@@ -229,9 +240,11 @@ impl<'de> Deserialize<'de> for LogState {
         Ok(match state {
             EncodedState::UnnamedFormat1(fields) => fields.into_state(head, None),
             EncodedState::NamedFormat1(name, fields) => fields.into_state(head, Some(name)),
-            EncodedState::Format2(fields) => fields.into_state(head, None, false),
-            EncodedState::WithWakeTime(fields, time) => fields.into_state(head, Some(time), false),
-            EncodedState::Replacing(fields, time) => fields.into_state(head, time, true),
+            EncodedState::Format2(fields) => fields.into_state(head, None, (false, 0)),
+            EncodedState::WithWakeTime(fields, time) => {
+                fields.into_state(head, Some(time), (false, 0))
+            }
+            EncodedState::Replacing(fields, time, flags) => fields.into_state(head, time, flags),
         })
     }
 }

@@ -338,6 +338,9 @@ fn build_next_map(
     disks: &BTreeMap<NodeId, &StoredState>,
 ) -> Result<ClusterMap, FoundingError> {
     let mut map = ClusterMap { version: newest.version + 1, ..newest.clone() };
+    if let Some(id) = newest.cluster_id {
+        Arc::make_mut(&mut map.access).add_former_cluster(id);
+    }
     for (shard, config) in newest.iter_shards().zip(&mut map.shards) {
         let mut history = config.history;
         if newest.cluster_id.is_none() {

@@ -65,6 +65,8 @@ pub(crate) struct Lineage {
     pub wake_time: Option<WakeTime>,
     /// Whether the next batch of the head's generation replaces the file.
     pub is_replacing: bool,
+    /// That of the head's start record, until its batch. A close record does not clear it.
+    pub restore_number: u32,
 }
 
 impl LogState {
@@ -108,9 +110,11 @@ impl LogState {
                     StartFormat::Version2 { issues_tickets, loss_marker } => {
                         self.start_generation(record, is_continued, issues_tickets, loss_marker);
                     }
-                    StartFormat::Replacement { loss_marker } => {
+                    StartFormat::Replacement { loss_marker, restore_number } => {
                         self.start_generation(record, is_continued, true, loss_marker);
-                        self.lineage.iter_mut().for_each(|it| it.is_replacing = true);
+                        self.lineage.iter_mut().for_each(|it| {
+                            (it.is_replacing, it.restore_number) = (true, restore_number);
+                        });
                     }
                 }
                 self.name = Some(name.clone());
@@ -129,7 +133,8 @@ impl LogState {
             self.history.clear();
             self.lineage.iter_mut().for_each(|lineage| {
                 (lineage.timeline, lineage.last_expired) = (timeline, Generation::default());
-                (lineage.wake_time, lineage.is_replacing) = (None, false);
+                (lineage.wake_time, lineage.is_replacing, lineage.restore_number) =
+                    (None, false, 0);
             });
         }
     }
@@ -150,6 +155,7 @@ impl LogState {
             is_closed: false,
             wake_time: None,
             is_replacing: false,
+            restore_number: 0,
         };
         let previous = self.lineage.as_deref().filter(|_| is_continued);
         let mut lineage = previous.copied().unwrap_or(new_lineage);
@@ -165,6 +171,7 @@ impl LogState {
                 self.add_history_entry(previous.is_some()).unwrap_or(lineage.last_expired);
         }
         (lineage.is_closed, lineage.is_replacing) = (!issues_tickets, false);
+        lineage.restore_number = 0;
         **self.lineage.get_or_insert_with(|| Box::new(lineage)) = lineage;
     }
 
@@ -206,6 +213,11 @@ impl LogState {
     /// Returns whether the head's generation has begun a replacement, and has not ended it.
     pub fn is_replacing(&self) -> bool {
         self.lineage.as_ref().is_some_and(|lineage| lineage.is_replacing)
+    }
+
+    /// Returns the number of the [restore](crate::restore) that has locked the log, or 0.
+    pub fn get_restore_number(&self) -> u32 {
+        self.lineage.as_ref().map_or(0, |lineage| lineage.restore_number)
     }
 
     /// Returns the timeline that the log has after the next batch of the head's generation.

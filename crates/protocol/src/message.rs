@@ -46,6 +46,8 @@ pub enum LeaseMode {
     /// have the lease of one replica would wait for each other forever.
     Take,
     Ignore,
+    /// As `Take`, for the [restore](crate::restore) with this number. Only it passes that one's locks.
+    Restore(u32),
 }
 
 /// A page, with the checksum that its writer computed.

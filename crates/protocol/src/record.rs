@@ -67,6 +67,8 @@ pub enum StartFormat {
     /// starts a timeline, and clears the history of outcomes.
     Replacement {
         loss_marker: u32,
+        /// The [restore](crate::restore) that locks the log until that batch, or 0.
+        restore_number: u32,
     },
 }
 
@@ -155,7 +157,9 @@ impl Record {
                     StartFormat::Version2 { issues_tickets, loss_marker } => {
                         (4 + 2 * u64::from(issues_tickets), loss_marker.into())
                     }
-                    StartFormat::Replacement { loss_marker } => (10, loss_marker.into()),
+                    StartFormat::Replacement { loss_marker, restore_number } => {
+                        (10, u64::from(restore_number) << 32 | u64::from(loss_marker))
+                    }
                 };
                 (kind + u64::from(*exists), xxh3_64_with_seed(name.as_str().as_bytes(), seed))
             }

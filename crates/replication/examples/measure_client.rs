@@ -88,6 +88,7 @@ fn open_sessions(output: &mut Output) -> Client {
             cached_head_hash: None,
             copy: None,
             is_unconditional: false,
+            restore_number: 0,
         };
         client.open(get_session(index), request, Duration::ZERO, output);
         for (node, nonce) in std::mem::take(&mut output.prepared_nonces).into_iter().enumerate() {

@@ -137,6 +137,7 @@ impl Host {
                 cached_head_hash: has_cached_pages.then_some(build_record().hash),
                 copy: None,
                 is_unconditional: false,
+                restore_number: 0,
             };
             host.client.open(get_session(index), request, Duration::ZERO, &mut host.network);
         }

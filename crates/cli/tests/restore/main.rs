@@ -1,6 +1,7 @@
 //! `export --at`, `sql --at`, `restore` and `cluster recover`, with an archive in a directory.
 //! `recover_s3.rs` uses an S3 server.
 
+mod exclusion;
 mod payments;
 mod recovery;
 mod rollbacks;

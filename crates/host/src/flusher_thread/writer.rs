@@ -62,6 +62,7 @@ pub(crate) fn build_open_request(name: DatabaseName, mode: OpenMode) -> OpenRequ
         cached_head_hash: None,
         copy: None,
         is_unconditional: false,
+        restore_number: 0,
     }
 }
 

@@ -25,7 +25,8 @@ pub use shared::*;
 pub use shared_file::SharedFile;
 
 pub use crate::files::{
-    ExportFile, PendingReplacement, import_verified_file, matches_import, open_verified_file,
+    ExportFile, PendingReplacement, delete_in_restore, import_verified_file, matches_import,
+    open_verified_file,
 };
 pub use crate::lease::{Commit, Lease, LeaseRequest};
 pub use crate::queue_delay::{AdmissionTime, QueueDelay};

@@ -16,7 +16,9 @@ use pagegate_host::{DownloadTarget, Image, UploadMode};
 use pagegate_protocol::{DatabaseName, LogState};
 
 use self::page_file::PageFile;
-pub use self::restore::{ExportFile, PendingReplacement, import_verified_file, open_verified_file};
+pub use self::restore::{
+    ExportFile, PendingReplacement, delete_in_restore, import_verified_file, open_verified_file,
+};
 use self::source::SourceFile;
 use crate::Error;
 

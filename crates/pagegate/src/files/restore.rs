@@ -19,6 +19,16 @@ impl PendingReplacement {
         host.inner.open_upload(name, UploadMode::Replace).await.map(Self)
     }
 
+    /// As [`Self::open`], for the restore that the cluster map records as `restore_number`. Other opens
+    /// wait until the database is replaced or deleted, or until that restore ends.
+    pub async fn open_in_restore(
+        host: &Host,
+        name: DatabaseName,
+        restore_number: u32,
+    ) -> Result<Self, Error> {
+        host.inner.open_upload(name, UploadMode::Restore(restore_number)).await.map(Self)
+    }
+
     /// Returns the number of commits of the database, or `None` if it does not exist.
     pub fn get_commit_sequence(&self) -> Option<u64> {
         self.0.get_commit_sequence()
@@ -40,6 +50,15 @@ impl PendingReplacement {
     pub async fn cancel(self) {
         self.0.cancel().await;
     }
+}
+
+/// As [`Host::delete`], for the restore `restore_number`. 0 is none.
+pub async fn delete_in_restore(
+    host: &Host,
+    name: DatabaseName,
+    restore_number: u32,
+) -> Result<(), Error> {
+    host.inner.delete_in_restore(name, restore_number).await
 }
 
 /// As [`Host::import`].

@@ -131,13 +131,24 @@ pub struct OpenRequest {
     /// Whether replicas without the database promise too. Otherwise an open or a delete can end with
     /// `NotFound` on two replies, although the third replica's promise has fenced a creator.
     pub is_unconditional: bool,
+    /// The [restore](pagegate_protocol::restore) of which a replacement or a delete is a part, or 0.
+    pub restore_number: u32,
 }
 
 impl OpenRequest {
     /// Returns a request without a scheduler epoch, a counter hint or local pages.
     pub fn new(name: DatabaseName, mode: OpenMode) -> Self {
         let (epoch, counter_hint, cached_head_hash, copy, is_unconditional) = Default::default();
-        Self { name, mode, epoch, counter_hint, cached_head_hash, copy, is_unconditional }
+        Self {
+            name,
+            mode,
+            epoch,
+            counter_hint,
+            cached_head_hash,
+            copy,
+            is_unconditional,
+            restore_number: 0,
+        }
     }
 }
 

@@ -157,12 +157,14 @@ impl Opener {
         output: &mut impl ClientOutput,
     ) {
         let Phase::Preparing { votes, send_times, .. } = &mut self.phase else { return };
+        let restore_number = self.request.restore_number;
         let request = Request::Prepare {
             database: self.route.database,
             config_epoch: self.route.get_config_epoch(),
             generation: self.generation,
             only_if_exists: self.only_if_exists,
             lease: match self.request.mode {
+                _ if restore_number > 0 => LeaseMode::Restore(restore_number),
                 OpenMode::Replace => LeaseMode::Take,
                 OpenMode::Delete => LeaseMode::Ignore,
                 _ => LeaseMode::Wait,
@@ -300,7 +302,10 @@ impl Opener {
         let issues_tickets = is_owner && error.is_none();
         let is_replacement = self.request.mode == OpenMode::Replace;
         let format = match issues_tickets && !has_bug(Bug::AssumeCleanClose) {
-            _ if is_replacement => StartFormat::Replacement { loss_marker },
+            _ if is_replacement => StartFormat::Replacement {
+                loss_marker,
+                restore_number: self.request.restore_number,
+            },
             issues_tickets => StartFormat::Version2 { issues_tickets, loss_marker },
         };
         let record = Record::seal(

@@ -353,6 +353,8 @@ impl Replica {
     ) -> Result<(), Refusal> {
         let (incarnations, database) = self.require_vote(id)?;
         let state = Box::new(database.map(|known| known.log.compute_state()).unwrap_or_default());
+        let restore_number = if let LeaseMode::Restore(number) = lease { number } else { 0 };
+        self.map.access.check_restore_lock(restore_number, state.get_restore_number())?;
         if let Some(Database { lease: Some(held), log, .. }) = database
             && lease == LeaseMode::Wait
             && held.delays_open(generation, (&state, log.get_promised()), now)
@@ -373,7 +375,8 @@ impl Replica {
                 return Ok(());
             }
             database.promise(generation, output);
-            database.lease = (lease == LeaseMode::Take).then(|| Lease::new(generation, now).into());
+            let takes_lease = matches!(lease, LeaseMode::Take | LeaseMode::Restore(_));
+            database.lease = takes_lease.then(|| Lease::new(generation, now).into());
         }
         let loss_marker = self.shards[&self.map.get_shard(id)].record.config.history.number;
         let reply = Reply::Promise {

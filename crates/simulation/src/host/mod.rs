@@ -204,6 +204,7 @@ impl Simulation {
             cached_head_hash,
             copy,
             is_unconditional: false,
+            restore_number: 0,
         };
         self.write_trace(format_args!("host {host} opens database {database}: {id:?} {request:?}"));
         let durable = self.oracles[database].get_durable_head();

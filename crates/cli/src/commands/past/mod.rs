@@ -3,6 +3,7 @@
 mod export;
 mod recover;
 mod restore;
+mod restore_record;
 mod targets;
 
 use std::collections::BTreeMap;

@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use anyhow::{Result, bail};
 use futures_util::{StreamExt, TryStreamExt, stream};
 use pagegate::{Error, Host};
-use pagegate_archive::{ArchivedDatabase, Point, PointSelector};
+use pagegate_archive::{ArchiveError, ArchivedDatabase, Point, PointSelector, Requirement};
 use pagegate_protocol::{DatabaseId, DatabaseName};
 
 use super::{CONCURRENT_LISTING_COUNT, History, describe_point};
@@ -87,6 +87,28 @@ pub(super) async fn find_created(
     }
     targets.iter().for_each(|target| drop(created.remove(&target.id)));
     Ok(created.into_values().collect())
+}
+
+/// Finds the databases under `prefixes` at `point` that are not among `targets`. A restore to `point`
+/// that was taken over may still be creating them.
+pub(super) async fn find_superseded(
+    history: &History,
+    point: &str,
+    prefixes: &[String],
+    targets: &[Target],
+) -> Result<Vec<Target>> {
+    if prefixes.is_empty() {
+        return Ok(Vec::new());
+    }
+    let selector = point.parse().map_err(anyhow::Error::msg)?;
+    let point = match history.archive.find_point(&selector, Requirement::Databases(&[])).await {
+        // No command still runs with a point that has expired.
+        Err(ArchiveError::Missing(_)) => return Ok(Vec::new()),
+        result => result?,
+    };
+    let mut databases = history.list_databases(&point, prefixes).await?;
+    targets.iter().for_each(|target| drop(databases.remove(&target.name)));
+    Ok(databases.into_iter().map(|(name, it)| Target { name, id: it.id, archived: None }).collect())
 }
 
 /// Returns one of `arguments` that matches no name in the archive. Deleted names count, so that a

@@ -193,7 +193,8 @@ async fn take_point(
     if written_shards.is_empty() {
         return Err(problem.expect("each shard has a problem"));
     }
-    let is_consistent = shards.iter().all(|shard| shard.coverage == Coverage::Consistent);
+    let problem = problem.or_else(|| pause.find_restore_problem());
+    let is_consistent = problem.is_none();
     let summary = PointSummary::new(point, pause.decision_time, options.interval, is_consistent);
     let manifest = Manifest { summary, map: pause.map, shards };
     archive.write_manifest(&manifest).await.map_err(|error| error.to_string())?;

@@ -11,6 +11,7 @@ use pagegate_archive::{
 };
 use pagegate_engine::SliceCursor;
 use pagegate_protocol::admin::{AdminReply, AdminRequest};
+use pagegate_protocol::restore::Restore;
 use pagegate_protocol::{ClusterId, DatabaseId, ListPage, Role, ShardConfig, ShardId, codec};
 use pagegate_replication::points::{HeadRequest, PauseId, PauseReply, PausedMember, SavedLog};
 use pagegate_transport::RpcClient;
@@ -159,6 +160,9 @@ pub struct ArchiveStatus {
     pub is_leader: bool,
     /// On the leader, why its last point, merge or collection was incomplete.
     pub problem: Option<String>,
+    /// Of the access table in the node's map.
+    pub access_version: u32,
+    pub restore: Option<Restore>,
 }
 
 /// A point that began after an operator's request, and is complete.

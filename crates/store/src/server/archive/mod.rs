@@ -51,7 +51,8 @@ impl Server {
     }
 
     fn get_archive_status(&self) -> Result<ArchiveStatus, String> {
-        let cluster_id = self.node.get_map().cluster_id.ok_or("it has no cluster map yet")?;
+        let map = self.node.get_map();
+        let cluster_id = map.cluster_id.ok_or("it has no cluster map yet")?;
         let (is_leader, report) = (self.get_controller().is_leader(), self.archive.report.lock());
         let problem = report.point_problem.as_ref().or(report.maintenance_problem.as_ref());
         let url = self.archive.options.as_ref().map(|options| options.url.clone());
@@ -60,6 +61,8 @@ impl Server {
             url,
             is_leader,
             problem: problem.filter(|_| is_leader).cloned(),
+            access_version: map.access.version,
+            restore: map.access.restore.clone(),
         })
     }
 

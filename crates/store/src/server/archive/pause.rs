@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
+use pagegate_protocol::restore::Restore;
 use pagegate_protocol::{ClusterMap, NodeId};
 use pagegate_replication::points::{PauseRound, compute_timeouts};
 use tokio::task::JoinSet;
@@ -25,6 +26,17 @@ pub(super) struct Pause {
     pub map: Arc<ClusterMap>,
     pub round: PauseRound,
     pub decision_time: SystemTime,
+    /// Whether the access table was that of `map` until the decision, so that no restore began or ended.
+    has_stable_access: bool,
+}
+
+impl Pause {
+    /// Returns why some databases may have been restored at the decision, and others not yet.
+    pub fn find_restore_problem(&self) -> Option<String> {
+        let restore = self.map.access.restore.as_ref().filter(|it| it.undo_point.is_some());
+        let describe_change = || "the cluster map changed during its pause".to_owned();
+        restore.map(Restore::describe).or_else(|| (!self.has_stable_access).then(describe_change))
+    }
 }
 
 /// A call's node and result.
@@ -84,6 +96,7 @@ async fn pause_once(server: &Arc<Server>, round_trip: Duration, attempt: u32) ->
         }
     }
     let decision_time = SystemTime::now();
+    let has_stable_access = server.node.get_map().access.version == map.access.version;
     round.decide();
     paused
         .into_iter()
@@ -100,7 +113,7 @@ async fn pause_once(server: &Arc<Server>, round_trip: Duration, attempt: u32) ->
         }
     }
     server.archive.report.lock().pause_duration = duration;
-    Pause { map, round, decision_time }
+    Pause { map, round, decision_time, has_stable_access }
 }
 
 /// Pauses the nodes until each shard has a counting quorum, or a further attempt is of no use.
@@ -113,7 +126,8 @@ pub(super) async fn pause_nodes(server: &Arc<Server>) -> Pause {
     for attempt in 0.. {
         let (round_trip, has_all_quorums) = rehearse_pause(server).await;
         let pause = pause_once(server, round_trip, attempt).await;
-        if pause.round.has_all_quorums() || !has_all_quorums || attempt + 1 == MAX_ATTEMPT_COUNT {
+        let is_usable = pause.round.has_all_quorums() || !has_all_quorums;
+        if is_usable && pause.has_stable_access || attempt + 1 == MAX_ATTEMPT_COUNT {
             return pause;
         }
         tracing::debug!(attempt, ?round_trip, "a pause lacked a quorum");
