@@ -1,8 +1,24 @@
 # Restore and recovery
 
 **Order.** `restore` downloads and verifies all files, fences all databases, takes the undo point, and only then replaces. So a bad archive stops no owner, the undo point has every commit that is
-overwritten, and a restored room never trades with one that is not restored yet: [the lease](replacement.md) keeps each closed from its fence to its replacement. If a lease is lost and another owner commits,
-the command takes and prints a further point before it overwrites that.
+overwritten, and a restored room never trades with one that is not restored yet: a lock keeps each closed from its fence to its replacement.
+
+**The lock.** At first only [the replacement's lease](replacement.md) did that. It is in memory, so a restart of the nodes, or the death of the command, let an unrestored room trade with a restored one.
+Two restores at once left some databases at each point. All three had one cause: nothing durable said that a restore was running.
+
+| Option | Verdict |
+|---|---|
+| The selected names in the cluster map | A `Prepare` has no name, only an id, and 200,000 ids would add 3 MB to every map. |
+| A flag in the map that makes every lease permanent | A node with an older map would not hold it. |
+| A lock in the log alone | Nothing excludes a second restore, and a cancellation must find every locked log. |
+| **The restore's number in the start record, and one record in the map** | A quorum has the lock once the database is fenced. A replica holds a lock whose number its map does not know yet, so an old map only delays. One change of the map releases all. |
+
+A repeated command takes the locks over with a higher number, and the quorum that promises to it then refuses its predecessor. So no heartbeat must tell whether that one is alive. It also
+deletes the names of the predecessor's point, which that one may still be creating. The price is that rooms stay closed after a crash until an operator acts, where they used to open with wrong
+contents. The rounds in which the command took further undo points are gone. A single name takes no lock, since its replacement is atomic.
+
+A point that was taken while a restore replaced databases was listed as consistent, although its gold did not add up, and `cluster recover` could have chosen it. From the undo point to the
+end of the restore, points are now not consistent. That also makes `ArchiveStale` report an interrupted restore.
 
 A database that did not exist at the point is deleted. Keeping it would keep gold that was paid into it, while the payer has it again.
 
@@ -21,5 +37,5 @@ Credentials and scheduler epochs are not recovered, except for the revocation of
 | A repeated restore failed with "does not exist, and did not" | The first run had deleted a name, which then looked misspelled | A name that the archive has as deleted is accepted |
 | The revoked key of `host` worked again after `cluster create` and `cluster recover` with the same authority | Every cluster admits that identity until its table lists it | The recovery repeats that revocation from the newest point. The archive does not identify the authority, so it does so with a new one too |
 
-**Tests.** `recover_s3.rs` destroys a cluster under payments and recovers it from MinIO with its exact gold. `restore/rollbacks.rs` restores rooms that trade and reopen meanwhile. The chaos run restores rooms under faults,
+**Tests.** `recover_s3.rs` destroys a cluster under payments and recovers it from MinIO with its exact gold. `restore/exclusion.rs` kills the command and all nodes, and runs two restores at once. `restore/rollbacks.rs` restores rooms that trade and reopen meanwhile. The chaos run restores rooms under faults,
 and `chaos_checker/operator.rs` plants a violation of each of its promises.
