@@ -3,10 +3,12 @@
 use std::collections::{BTreeMap, VecDeque};
 
 use pagegate_protocol::{DatabaseId, NodeId, Record, Reply, Request, ShardId, codec};
-use pagegate_replication::replica::{Change, ConnectionId, CopyTask, ReadTask, ReplicaOutput};
+use pagegate_replication::replica::{
+    Change, ConnectionId, CopyTask, ReadTask, ReplicaOutput, WalReference,
+};
 use serde::Serialize;
 
-use crate::wal::{HEADER_BYTES, compute_frame_charge, encode_batch, encode_change};
+use crate::wal::{HEADER_BYTES, SlotTable, compute_frame_charge, encode_change};
 
 /// The size after which a destination's next message starts another frame.
 const FRAME_BYTES: usize = 256 << 10;
@@ -65,6 +67,7 @@ impl Group {
 pub struct Outbox {
     open: Group,
     spare_frame: Vec<u8>,
+    slots: SlotTable,
     pub next_lsn: u64,
     /// The changes below this LSN are fsynced.
     pub durable_lsn: u64,
@@ -137,14 +140,26 @@ impl Outbox {
     }
 
     /// Adds the entry that `encode` appends to the open frame, and returns its LSN.
-    fn add_entry(&mut self, encode: impl FnOnce(&mut Vec<u8>)) -> u64 {
+    fn add_entry(&mut self, encode: impl FnOnce(&SlotTable, &mut Vec<u8>)) -> u64 {
         if self.open.entry_count == 0 {
             self.open.frame.resize(HEADER_BYTES, 0);
         }
-        encode(&mut self.open.frame);
+        encode(&self.slots, &mut self.open.frame);
         self.open.entry_count += 1;
         self.next_lsn += 1;
         self.next_lsn - 1
+    }
+
+    /// Makes `next_lsn` a position at which a replay can start. No partition may be lent.
+    pub(crate) fn begin_slot_table(&mut self) {
+        self.slots.begin_table();
+    }
+
+    /// Makes `partition` ready for a lent partition. The LSNs that it assigns are lower bounds of those
+    /// that [`Self::append_output`] assigns.
+    pub fn prepare_partition(&self, partition: &mut Self) {
+        (partition.next_lsn, partition.drops_acks) = (self.next_lsn, self.drops_acks);
+        partition.slots.follow_table(&self.slots);
     }
 
     /// Moves the entries and messages of `other` to the end of the open group.
@@ -193,16 +208,16 @@ impl Outbox {
 
 impl ReplicaOutput for Outbox {
     fn persist(&mut self, change: &Change) -> u64 {
-        self.add_entry(|frame| encode_change(change, frame))
+        self.add_entry(|_, frame| encode_change(change, frame))
     }
 
     fn persist_extension(
         &mut self,
-        database: DatabaseId,
+        log: (DatabaseId, &mut WalReference),
         record: &Record,
         durable_index: u64,
     ) -> u64 {
-        self.add_entry(|frame| encode_batch(database, record, durable_index, frame))
+        self.add_entry(|slots, frame| slots.encode_batch(log, record, durable_index, frame))
     }
 
     fn send_reply(&mut self, connection: ConnectionId, reply: &Reply) {

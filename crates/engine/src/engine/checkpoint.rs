@@ -39,7 +39,7 @@ pub fn is_space_scarce(outbox: &Outbox, options: &StorageOptions) -> bool {
     outbox.spare_disk_bytes < options.reserved_disk_bytes
 }
 
-/// A point in the WAL.
+/// A point in the WAL at which a replay can start.
 #[derive(Clone, Copy, Debug, Default)]
 struct WalMark {
     lsn: u64,
@@ -58,8 +58,8 @@ struct Round {
     delay_per_log: Duration,
     /// The growth of the WAL within which the checkpoint should end.
     allowed_bytes: u64,
-    /// The lowest LSN that a failed log still needs.
-    needed_lsn: u64,
+    /// The last mark before every entry that a failed log still needs.
+    needed: WalMark,
     queue: VecDeque<DatabaseId>,
     log_count: usize,
     job_count: usize,
@@ -212,7 +212,7 @@ impl Checkpointer {
     fn start_round(
         &mut self,
         replica: &mut Replica,
-        outbox: &Outbox,
+        outbox: &mut Outbox,
         options: &StorageOptions,
         now: Duration,
     ) {
@@ -226,6 +226,7 @@ impl Checkpointer {
         queue.extend(others);
         queue.sort();
         queue.dedup();
+        outbox.begin_slot_table();
         let start = WalMark { lsn: outbox.next_lsn, offset: outbox.wal_offset };
         let interval = now.saturating_sub(self.last_start_time.replace(now).unwrap_or(now));
         let share = if self.is_overdue(outbox, options) { 0.0 } else { PACED_SHARE };
@@ -242,7 +243,7 @@ impl Checkpointer {
                 .mul_f64(share / queue.len().max(1) as f64)
                 .min(MAX_DELAY_PER_LOG),
             allowed_bytes: options.checkpoint_wal_bytes.min(spare_bytes / 2),
-            needed_lsn: start.lsn,
+            needed: start,
             log_count: queue.len(),
             queue: queue.into(),
             job_count: 0,
@@ -256,7 +257,7 @@ impl Checkpointer {
         &mut self,
         replica: &mut Replica,
         inventory: &mut Inventory,
-        outbox: &Outbox,
+        outbox: &mut Outbox,
         options: &StorageOptions,
         now: Duration,
     ) -> Option<(Vec<Fold>, u64, DiskPace)> {
@@ -342,7 +343,9 @@ impl Checkpointer {
             if let Some(lsn) = fold.dirty_since {
                 replica.mark_dirty(fold.database, lsn);
                 if !has_bug(Bug::FailedFoldReleasesWal) {
-                    round.needed_lsn = round.needed_lsn.min(lsn);
+                    let marks = [round.needed, self.previous_start];
+                    let mark = marks.into_iter().find(|mark| mark.lsn <= lsn.min(round.needed.lsn));
+                    round.needed = mark.unwrap_or(self.durable);
                 }
             }
             if fold.kept_tail.is_empty() {
@@ -361,7 +364,7 @@ impl Checkpointer {
         round.is_committing = true;
         (committer.map, committer.shards) = (round.map.clone(), std::mem::take(&mut round.shards));
         let start_lsn =
-            if has_bug(Bug::ReplayFromLastCapture) { durable_lsn } else { round.needed_lsn };
+            if has_bug(Bug::ReplayFromLastCapture) { durable_lsn } else { round.needed.lsn };
         committer.root.wal.advance(start_lsn, durable_lsn);
         // The shard records carry the loss from here on. A node without a map has none yet.
         committer.root.has_lost_state &= committer.map.version == 0;
@@ -376,10 +379,7 @@ impl Checkpointer {
         if is_written {
             count_branch("checkpoint: completed");
             self.completed_count += 1;
-            let marks = [round.start, self.previous_start];
-            let mark = marks.iter().find(|mark| mark.lsn <= round.needed_lsn);
-            self.durable =
-                WalMark { lsn: round.needed_lsn, offset: mark.unwrap_or(&self.durable).offset };
+            self.durable = round.needed;
         }
         self.previous_start = round.start;
         !self.has_failed

@@ -390,7 +390,7 @@ impl Engine {
     fn take_folds(
         &mut self,
         replica: &mut Replica,
-        outbox: &Outbox,
+        outbox: &mut Outbox,
         now: Duration,
     ) -> Option<(Task, DiskPace)> {
         // With less superseded data allowed, a folded byte takes as many more merged ones to free.

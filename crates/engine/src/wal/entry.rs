@@ -1,4 +1,4 @@
-//! The entries of a frame. Each holds a whole [`Change`], so it decodes without the node's state.
+//! The entries of a frame. Each holds a whole [`Change`], except for an [`Extension`].
 
 use std::borrow::Cow;
 use std::sync::Arc;
@@ -13,10 +13,12 @@ use pagegate_protocol::{
 use pagegate_replication::replica::{Change, LogChange, ShardRecord};
 use serde::{Deserialize, Serialize};
 
+use super::extension::{Extension, FIRST_SLOT_TAG, ReplayedSlots};
+
 /// The disk format of a [`Change`]. The order of the variants and fields is a part of the format.
 #[derive(Serialize, Deserialize)]
 enum Entry<'a> {
-    /// An `Append` of a batch without its kind and hash, which nearly every entry is.
+    /// An `Append` of a batch without its kind and hash. Only format 2 writes it.
     Batch(DatabaseId, Generation, Position, BatchFields, Cow<'a, Bytes>),
     Append(DatabaseId, Cow<'a, Record>, u64),
     Promise(DatabaseId, Generation),
@@ -28,10 +30,37 @@ enum Entry<'a> {
     /// With the encoded list of the database's layers.
     InstallStaged(DatabaseId, Cow<'a, LogState>, Bytes),
     MapDifference(Arc<MapDifference>),
+    /// A `Batch` after the slot that it defines.
+    Definition(u64, DatabaseId, Generation, Position, BatchFields, Cow<'a, Bytes>),
 }
 
-/// Appends to `frame` the entry of `record`, which is a `RecordKind::Batch` of `database`.
-pub(crate) fn encode_batch(
+/// An entry whose change may depend on earlier ones.
+pub(super) enum DecodedEntry {
+    /// With the slot that it defines.
+    Whole(Change, Option<u64>),
+    Extension(Extension),
+}
+
+impl DecodedEntry {
+    /// Returns `None` if the entry depends on a lost one.
+    pub fn resolve_change(self, slots: &mut ReplayedSlots) -> Option<Change> {
+        match self {
+            Self::Whole(change, slot) => {
+                if let (Some(slot), Change::Log(id, LogChange::Append { record, .. })) =
+                    (slot, &change)
+                {
+                    slots.define_slot(slot, *id, record);
+                }
+                Some(change)
+            }
+            Self::Extension(extension) => slots.resolve_extension(extension),
+        }
+    }
+}
+
+/// Appends to `frame` the entry that defines `slot` as `record`, a `RecordKind::Batch` of `database`.
+pub(super) fn encode_definition(
+    slot: u64,
     database: DatabaseId,
     record: &Record,
     durable_index: u64,
@@ -39,7 +68,8 @@ pub(crate) fn encode_batch(
 ) {
     let (fields, patches) =
         (BatchFields::new(record, durable_index), Cow::Borrowed(&record.patches));
-    let entry = Entry::Batch(database, record.generation, record.previous, fields, patches);
+    let entry =
+        Entry::Definition(slot, database, record.generation, record.previous, fields, patches);
     codec::encode_into(&entry, frame);
 }
 
@@ -68,14 +98,26 @@ pub(crate) fn encode_change(change: &Change, frame: &mut Vec<u8>) {
 }
 
 /// Decodes the entries of a frame's `body`.
-pub(super) fn decode_changes(body: &[u8]) -> Result<Vec<Change>, DecodeError> {
-    codec::decode_all(body).map(|entry| entry.map(Entry::into_change)).collect()
+pub(super) fn decode_entries(mut body: &[u8]) -> Result<Vec<DecodedEntry>, DecodeError> {
+    let mut entries = Vec::new();
+    while !body.is_empty() {
+        let tag: u64 = codec::decode_next(&mut { body })?;
+        entries.push(if tag >= FIRST_SLOT_TAG {
+            DecodedEntry::Extension(Extension::decode_next(&mut body)?)
+        } else {
+            let entry: Entry<'_> = codec::decode_next(&mut body)?;
+            let slot = if let Entry::Definition(slot, ..) = entry { Some(slot) } else { None };
+            DecodedEntry::Whole(entry.into_change(), slot)
+        });
+    }
+    Ok(entries)
 }
 
 impl Entry<'_> {
     fn into_change(self) -> Change {
         match self {
-            Self::Batch(id, generation, previous, fields, patches) => {
+            Self::Batch(id, generation, previous, fields, patches)
+            | Self::Definition(_, id, generation, previous, fields, patches) => {
                 let record = fields.seal_record(generation, previous, patches.into_owned());
                 let durable_index = fields.get_durable_index(previous);
                 Change::Log(id, LogChange::Append { record, durable_index })

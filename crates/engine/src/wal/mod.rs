@@ -20,6 +20,7 @@
 //!    its extent's nonce is secret.
 
 mod entry;
+mod extension;
 mod frame;
 mod replay;
 mod root;
@@ -29,7 +30,8 @@ mod writer;
 
 use serde::{Deserialize, Serialize};
 
-pub(crate) use self::entry::{encode_batch, encode_change};
+pub(crate) use self::entry::encode_change;
+pub(crate) use self::extension::SlotTable;
 pub(crate) use self::frame::{HEADER_BYTES, compute_frame_charge};
 pub use self::replay::{Replay, replay_wal};
 use self::root::{RootFiles, WalRoot};
@@ -65,8 +67,8 @@ impl WalAnchor {
         self.start_lsn
     }
 
-    /// Records that a checkpoint covers the changes below `start_lsn`, and that those below
-    /// `synced_lsn` are synced.
+    /// Records that a checkpoint covers the changes below `start_lsn`, at which a slot table begins,
+    /// and that those below `synced_lsn` are synced.
     pub fn advance(&mut self, start_lsn: u64, synced_lsn: u64) {
         assert!(start_lsn <= synced_lsn, "start_lsn {start_lsn} is above synced_lsn {synced_lsn}");
         (self.start_lsn, self.synced_lsn) = (start_lsn, synced_lsn);

@@ -4,7 +4,8 @@ use pagegate_protocol::compute_checksum;
 use pagegate_replication::instrumentation::{Bug, count_branch, has_bug};
 use pagegate_replication::replica::Change;
 
-use super::entry::decode_changes;
+use super::entry::{DecodedEntry, decode_entries};
+use super::extension::ReplayedSlots;
 use super::frame::{
     Cursor, FrameHeader, HEADER_BYTES, build_start_nonce, compute_frame_charge, is_secret_nonce,
 };
@@ -29,6 +30,9 @@ pub struct Replay {
     root: WalRoot,
     /// The segment of the open extent, and the position after its last frame.
     tail: Option<(u64, Cursor, DataFile)>,
+    slots: ReplayedSlots,
+    /// An earlier start has reported what is missing below this LSN.
+    resumed_lsn: u64,
 }
 
 /// Calls `apply` with each change from the start of `anchor` on, in order. Changes after damage are
@@ -52,6 +56,8 @@ pub fn replay_wal(
         root_files,
         root: WalRoot { wal_id, trimmed_lsn: start_lsn, ..WalRoot::default() },
         tail: None,
+        slots: ReplayedSlots::default(),
+        resumed_lsn: stored_root.as_ref().map_or(0, |root| root.resumed_lsn),
     };
     match stored_root {
         None => replay.report_damage("no file wal-root-N has an intact root for this checkpoint"),
@@ -117,8 +123,8 @@ impl Replay {
         let mut run = Extent { end: extent.start, ..extent };
         while is_open || run.end != extent.end {
             let damage = match reader.read_frame(run.end) {
-                Ok(Some((header, changes))) => {
-                    self.apply_frame(&header, changes, apply);
+                Ok(Some((header, entries))) => {
+                    self.apply_frame(&header, entries, apply);
                     run.end = header.compute_end(run.end.offset);
                     continue;
                 }
@@ -157,17 +163,24 @@ impl Replay {
     fn apply_frame(
         &mut self,
         header: &FrameHeader,
-        changes: Vec<Change>,
+        entries: Vec<DecodedEntry>,
         apply: &mut impl FnMut(u64, Change),
     ) {
         if header.first_lsn + u64::from(header.entry_count) > self.next_lsn {
             let length = header.get_length() as usize;
             self.replayed_bytes += compute_frame_charge(length, header.entry_count);
         }
-        for (change, lsn) in changes.into_iter().zip(header.first_lsn..) {
-            if lsn >= self.next_lsn {
-                apply(lsn, change);
-                self.next_lsn = lsn + 1;
+        for (entry, lsn) in entries.into_iter().zip(header.first_lsn..) {
+            if lsn < self.next_lsn {
+                continue;
+            }
+            self.next_lsn = lsn + 1;
+            match entry.resolve_change(&mut self.slots) {
+                Some(change) => apply(lsn, change),
+                None if self.has_damage || lsn < self.resumed_lsn => {
+                    count_branch("wal: extension of a lost entry skipped");
+                }
+                None => self.report_damage(&format!("the entry at LSN {lsn} has no predecessor")),
             }
         }
     }
@@ -238,7 +251,7 @@ impl SegmentReader {
     fn read_frame(
         &mut self,
         cursor: Cursor,
-    ) -> Result<Option<(FrameHeader, Vec<Change>)>, StorageError> {
+    ) -> Result<Option<(FrameHeader, Vec<DecodedEntry>)>, StorageError> {
         let header = self.read_header(cursor.offset)?;
         let Some(header) = header.filter(|header| header.get_start(cursor.offset) == cursor) else {
             return Ok(None);
@@ -251,9 +264,9 @@ impl SegmentReader {
             count_branch("wal: torn or damaged frame skipped");
             return Ok(None);
         };
-        match decode_changes(body) {
-            Ok(changes) if changes.len() == header.entry_count as usize => {
-                Ok(Some((header, changes)))
+        match decode_entries(body) {
+            Ok(entries) if entries.len() == header.entry_count as usize => {
+                Ok(Some((header, entries)))
             }
             _ => Err(StorageError::Damaged(format!(
                 "the frame at {} of {} has a valid checksum, but does not decode",

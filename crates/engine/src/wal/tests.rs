@@ -2,7 +2,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use pagegate_protocol::{DatabaseId, Generation, Position, Record, RecordKind, compute_checksum};
-use pagegate_replication::replica::{Change, LogChange};
+use pagegate_replication::replica::{Change, LogChange, WalReference};
 use proptest::prelude::*;
 
 use super::*;
@@ -10,6 +10,7 @@ use crate::{BLOCK_BYTES, Files, MemoryDisk, StorageOptions};
 
 /// Four blocks in each segment.
 const CHECKPOINT_WAL_BYTES: u64 = 8 * 4 * BLOCK_BYTES as u64;
+const LOG_COUNT: usize = 4;
 
 /// Returns a change with `patch_bytes` that no other `id` has.
 fn build_change(id: u64, patch_bytes: usize) -> Change {
@@ -29,6 +30,9 @@ struct Model {
     expected: Vec<(u64, Change)>,
     /// Distinguishes the changes and the starts.
     last_id: u64,
+    slots: SlotTable,
+    /// The logs of [`Self::extend_logs`].
+    references: [WalReference; LOG_COUNT],
 }
 
 fn open_directory(disk: &MemoryDisk) -> Directory {
@@ -53,7 +57,8 @@ impl Model {
         let disk = MemoryDisk::default();
         let anchor = create_wal(&open_directory(&disk), 7).unwrap();
         let writer = open_writer(replay_changes(&disk, anchor).0, 1);
-        Self { disk, anchor, writer, next_lsn: 0, expected: Vec::new(), last_id: 1 }
+        let (expected, slots, references) = Default::default();
+        Self { disk, anchor, writer, next_lsn: 0, expected, last_id: 1, slots, references }
     }
 
     fn with_frames(frame_count: usize) -> Self {
@@ -69,7 +74,8 @@ impl Model {
             let change = build_change(self.last_id, *length);
             match &change {
                 Change::Log(id, LogChange::Append { record, durable_index }) if length % 2 == 0 => {
-                    encode_batch(*id, record, *durable_index, &mut frame)
+                    let log = (*id, &mut WalReference::default());
+                    self.slots.encode_batch(log, record, *durable_index, &mut frame)
                 }
                 _ => encode_change(&change, &mut frame),
             }
@@ -77,6 +83,32 @@ impl Model {
             self.next_lsn += 1;
         }
         self.writer.append_frame(first_lsn, patch_lengths.len() as u32, &mut frame).unwrap();
+    }
+
+    /// Appends a frame with the next batch of each `(log_index, commit_count, file_size)`. Returns the
+    /// length of its entries.
+    fn extend_logs(&mut self, batches: &[(usize, u64, u64)]) -> usize {
+        let (mut frame, first_lsn) = (vec![0; HEADER_BYTES], self.next_lsn);
+        for &(log_index, commit_count, file_size) in batches {
+            self.last_id += 1;
+            let (id, reference) =
+                (DatabaseId::from_bytes([log_index as u8; 16]), &mut self.references[log_index]);
+            let record = Record::seal(
+                Generation { epoch: 1, counter: 2, nonce: log_index as u64 },
+                Position { index: reference.head.index.max(1), ..reference.head },
+                RecordKind::Batch,
+                reference.commit_sequence.wrapping_add(commit_count),
+                file_size,
+                vec![self.last_id as u8; 70].into(),
+            );
+            let durable_index = record.previous.index.saturating_sub(self.last_id % 9);
+            self.slots.encode_batch((id, reference), &record, durable_index, &mut frame);
+            let change = Change::Log(id, LogChange::Append { record, durable_index });
+            self.expected.push((self.next_lsn, change));
+            self.next_lsn += 1;
+        }
+        self.writer.append_frame(first_lsn, batches.len() as u32, &mut frame).unwrap();
+        frame.len() - HEADER_BYTES
     }
 
     fn run_checkpoint(&mut self, start_lsn: u64) {
@@ -100,6 +132,8 @@ impl Model {
         self.last_id += 1;
         (self.next_lsn, self.expected) = (replay.next_lsn, changes);
         self.writer = open_writer(replay, self.last_id);
+        self.slots = SlotTable::default();
+        self.references.iter_mut().for_each(|reference| reference.number = 0);
         let segments = |files: Files| files.into_iter().filter(|(name, _)| is_segment_file(name));
         assert!(segments(self.disk.copy_files()).eq(segments(files)), "a start rewrites no frame");
         result
@@ -138,6 +172,35 @@ fn damage_to_a_frame_that_a_checkpoint_covers_is_ignored() {
     let mut model = Model::with_frames(3);
     model.run_checkpoint(2);
     assert_eq!(model.restart_with(flip_bit("wal-0", BLOCK_BYTES)), (false, Vec::new()));
+}
+
+#[test]
+fn an_extension_takes_8_bytes_beside_its_patches() {
+    let mut model = Model::new();
+    model.extend_logs(&[(0, 1, 4096)]);
+    assert_eq!(model.extend_logs(&[(0, 1, 4096)]), 70 + 8);
+    model.assert_clean_restart();
+}
+
+#[test]
+fn a_lost_frame_costs_only_the_logs_that_have_an_entry_in_it() {
+    let mut model = Model::new();
+    for log_indexes in [&[0, 1, 2][..], &[0, 1], &[0, 1, 2]] {
+        model.extend_logs(&Vec::from_iter(log_indexes.iter().map(|index| (*index, 1, 4096))));
+    }
+    // A checkpoint has captured log 1.
+    model.references[1].head = Position::default();
+    model.extend_logs(&[(0, 1, 4096), (1, 1, 4096), (2, 1, 4096)]);
+    assert_eq!(model.restart_with(flip_bit("wal-0", BLOCK_BYTES)), (true, vec![3, 4, 5, 6, 8]));
+    model.assert_clean_restart();
+}
+
+#[test]
+fn an_extension_of_an_entry_before_the_checkpoint_is_damage() {
+    let mut model = Model::new();
+    (0..2).for_each(|_| _ = model.extend_logs(&[(0, 1, 4096)]));
+    model.run_checkpoint(1);
+    assert_eq!(model.restart_with(|_| ()), (true, vec![1]));
 }
 
 #[test]
@@ -305,6 +368,9 @@ fn a_checkpoint_frees_the_space_of_frames_that_exceed_a_segment() {
 #[derive(Clone, Debug)]
 enum Step {
     Append(Vec<usize>),
+    /// See [`Model::extend_logs`].
+    Extend(Vec<(usize, u64, u64)>),
+    BeginTable,
     Checkpoint(prop::sample::Index),
     Restart,
     /// Overwrites a block with one that any file had at any time, and restarts.
@@ -312,7 +378,11 @@ enum Step {
 }
 
 fn generate_step() -> impl Strategy<Value = Step> {
+    let commit_count = prop_oneof![8 => 0..3u64, 1 => any::<u64>()];
+    let batch = (0..LOG_COUNT, commit_count, prop_oneof![4 => Just(4096), 1 => 0..1u64 << 40]);
     prop_oneof![
+        8 => prop::collection::vec(batch, 1..6).prop_map(Step::Extend),
+        2 => Just(Step::BeginTable),
         8 => prop::collection::vec(0..3000usize, 1..4).prop_map(Step::Append),
         2 => any::<prop::sample::Index>().prop_map(Step::Checkpoint),
         1 => Just(Step::Restart),
@@ -332,7 +402,7 @@ proptest! {
     #[test]
     fn a_wrong_block_is_reported_or_harmless(steps in prop::collection::vec(generate_step(), 1..60)) {
         let (mut model, mut blocks) = (Model::new(), BTreeSet::from([vec![0; BLOCK_BYTES]]));
-        let mut unconfirmed_lsn = u64::MAX;
+        let (mut unconfirmed_lsn, mut start_lsns) = (u64::MAX, vec![0]);
         for step in steps {
             let files = model.disk.copy_files();
             blocks.extend(files.values().flat_map(|bytes| bytes.chunks(BLOCK_BYTES)).map(Vec::from));
@@ -342,10 +412,23 @@ proptest! {
                     model.append_frame(&lengths);
                     continue;
                 }
+                Step::Extend(batches) => {
+                    unconfirmed_lsn = model.next_lsn;
+                    model.extend_logs(&batches);
+                    continue;
+                }
+                Step::BeginTable => {
+                    model.slots.begin_table();
+                    start_lsns.push(model.next_lsn);
+                    continue;
+                }
                 Step::Checkpoint(index) => {
-                    let start_lsn = model.anchor.start_lsn;
-                    let distance = index.index((model.next_lsn - start_lsn) as usize + 1);
-                    model.run_checkpoint(start_lsn + distance as u64);
+                    // Before the first extension, a replay can start within any frame.
+                    let lsns = model.anchor.start_lsn..=model.next_lsn;
+                    let is_start = |lsn: &u64| start_lsns.contains(lsn) || model.references == [WalReference::default(); LOG_COUNT];
+                    let start_lsn = *index.get(&Vec::from_iter(lsns.filter(is_start)));
+                    start_lsns.push(start_lsn);
+                    model.run_checkpoint(start_lsn);
                 }
                 Step::Restart => model.assert_clean_restart(),
                 Step::ReplaceBlock(source, target) => {
@@ -354,6 +437,7 @@ proptest! {
                         let targets = files.values_mut().flat_map(|bytes| bytes.chunks_mut(BLOCK_BYTES));
                         target.get_mut(&mut targets.collect::<Vec<_>>()).copy_from_slice(source);
                     });
+                    start_lsns.retain(|lsn| *lsn <= model.next_lsn);
                     prop_assert!(has_damage || lost.iter().all(|lsn| *lsn >= unconfirmed_lsn));
                 }
             }

@@ -11,7 +11,9 @@ use pagegate_protocol::{
 };
 
 use super::catch_up::CatchUp;
-use super::{Change, ConnectionId, Log, LogChange, PageCondition, PageView, ReplicaOutput};
+use super::{
+    Change, ConnectionId, Log, LogChange, PageCondition, PageView, ReplicaOutput, WalReference,
+};
 use crate::instrumentation::{Bug, count_branch, has_bug};
 
 /// The result of offering a record to a log.
@@ -41,6 +43,7 @@ pub(super) struct Database {
     pub log: Log,
     /// The LSN of the first change since a checkpoint captured the log.
     pub dirty_since: Option<u64>,
+    wal_reference: WalReference,
     /// The connection of the promised generation, for late acknowledgements and the fence notice.
     owner: Option<(ConnectionId, Generation)>,
     pub catch_up: Option<Box<CatchUp>>,
@@ -66,6 +69,7 @@ impl Database {
             id,
             log: Log::default(),
             dirty_since: None,
+            wal_reference: WalReference::default(),
             owner: None,
             catch_up: None,
             lease: None,
@@ -92,11 +96,14 @@ impl Database {
 
     /// Persists and applies `change`, and notifies an owner that it fences.
     pub fn write(&mut self, change: LogChange, output: &mut impl ReplicaOutput) {
+        if self.dirty_since.is_none() {
+            self.wal_reference.head = Position::default();
+        }
         let lsn = match &change {
             LogChange::Append { record, durable_index }
                 if record.kind == RecordKind::Batch && self.log.is_extended_by(record) =>
             {
-                output.persist_extension(self.id, record, *durable_index)
+                output.persist_extension((self.id, &mut self.wal_reference), record, *durable_index)
             }
             _ => output.persist(&Change::Log(self.id, change.clone())),
         };

@@ -49,6 +49,17 @@ pub enum Change {
     MapDifference(Arc<MapDifference>),
 }
 
+/// The last batch of a log that [`ReplicaOutput::persist_extension`] has encoded, so that the next entry
+/// can refer to it.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
+pub struct WalReference {
+    pub number: u64,
+    /// The replica resets it when the log's next entry must depend on no earlier one.
+    pub head: Position,
+    pub commit_sequence: u64,
+    pub file_size: u64,
+}
+
 /// The pages of a database at one head: `patch_groups` applied in order on the pages that the
 /// store holds for the copy `copy_number`, if it holds any.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
@@ -111,7 +122,7 @@ pub trait ReplicaOutput {
     /// that head's generation.
     fn persist_extension(
         &mut self,
-        database: DatabaseId,
+        (database, _): (DatabaseId, &mut WalReference),
         record: &Record,
         durable_index: u64,
     ) -> u64 {

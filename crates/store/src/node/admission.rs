@@ -169,7 +169,7 @@ mod tests {
             node.outbox.spare_disk_bytes = u64::MAX;
             assert_eq!(is_taken(&mut node, &small), group_mib < 64);
             assert_eq!(is_taken(&mut node, &large), group_mib < 16);
-            node.outbox.persist_extension(database, &large, 0);
+            node.outbox.persist_extension((database, &mut Default::default()), &large, 0);
         }
 
         // It still adopts a bounded number of maps at once.

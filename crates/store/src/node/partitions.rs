@@ -103,10 +103,9 @@ impl Node {
         Arc::strong_count(&self.replica.0) == 1 + PARTITION_COUNT
     }
 
-    /// Makes `outbox` ready for a lent partition. The LSNs that it assigns are lower bounds of those
-    /// that [`Self::append_output`] assigns.
+    /// See [`Outbox::prepare_partition`].
     pub(crate) fn prepare_outbox(&self, outbox: &mut Outbox) {
-        (outbox.next_lsn, outbox.drops_acks) = (self.outbox.next_lsn, self.outbox.drops_acks);
+        self.outbox.prepare_partition(outbox);
     }
 
     /// Moves the output of a partition to the open group.
