@@ -281,10 +281,11 @@ async fn a_node_takes_no_further_reads_while_thousands_wait_for_its_disk() {
     let storage = toml::toml! { checkpoint_wal_mib = 4 };
     let (mut cluster, faults) = Faults::start_cluster_with("", Some(storage)).await;
     cluster.run_sql("room", "CREATE TABLE item AS SELECT randomblob(20000000);").await;
-    // The restart empties the node's memory.
+    // The restart empties the node's memory, once its first checkpoint has stored what it replays.
     cluster.kill_node(0).unwrap();
     cluster.start_node(0).unwrap();
     cluster.wait_until_ready().await.unwrap();
+    wait_for_status(&cluster, 0, "a checkpoint", |status| status.checkpoint_count > 0).await;
     let config = ClusterConfig::from_file(cluster.get_config_path()).unwrap();
     let (connector, map) =
         (config.load_connector(Role::Host).unwrap(), config.build_map().unwrap());
