@@ -1,7 +1,9 @@
 //! Reads a data directory without changing it, so that its previous release still opens it.
 
+use std::collections::BTreeSet;
+
 use pagegate_protocol::founding::{DirectoryContents, StoredState, sample_generations};
-use pagegate_protocol::{ClusterId, MemberState, StoredShard, codec};
+use pagegate_protocol::{ClusterId, MemberState, ShardId, StoredShard, codec};
 use pagegate_replication::replica::Replica;
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -34,32 +36,36 @@ pub fn inspect_directory(
                 Err(StorageError::Damaged(_)) => None,
                 Ok(_) if root.migration == MigrationPhase::Converting => {
                     let recovered = format1::inspect_saved_manifest(directory)?;
-                    recovered
-                        .map(|(replica, is_damaged)| (replica, is_damaged || root.has_lost_state))
+                    recovered.map(|(replica, is_damaged)| {
+                        describe_replica(&replica, |_| is_damaged || root.has_lost_state)
+                    })
                 }
                 catalog => {
                     let mut store = OpenStore::new(directory, root, root_files, catalog?)?;
-                    let replayed = replay_store(directory, &mut store, 0)?;
-                    replayed.map(|it| (it.replica, store.committer.root.has_lost_state))
+                    let replayed = replay_store(directory, &mut store, BTreeSet::new(), 0)?;
+                    let root = &store.committer.root;
+                    let has_lost_state =
+                        |id| root.has_lost_every_shard() || root.iter_lost_shards().any(|it| it == id);
+                    let state = replayed.map(|it| describe_replica(&it.replica, has_lost_state));
+                    state.filter(|_| store.inventory.index.get_failure().is_none())
                 }
             }
         }
-        StoredRoot::Format1(copies) => format1::inspect_manifests(directory, &copies, identity)?,
+        StoredRoot::Format1(copies) => format1::inspect_manifests(directory, &copies, identity)?
+            .map(|(replica, is_damaged)| describe_replica(&replica, |_| is_damaged)),
         StoredRoot::Missing => None,
     };
     let holds_data = |name: &String| is_data_file(name) || name.starts_with(ORPHAN_PREFIX);
     Ok(match recovered {
-        Some((replica, has_lost_state)) => {
-            DirectoryContents::Stored(describe_replica(&replica, has_lost_state))
-        }
+        Some(state) => DirectoryContents::Stored(state),
         None if directory.list()?.iter().any(holds_data) => DirectoryContents::Unreadable,
         None => DirectoryContents::Empty,
     })
 }
 
-fn describe_replica(replica: &Replica, has_lost_state: bool) -> StoredState {
+fn describe_replica(replica: &Replica, has_lost_state: impl Fn(ShardId) -> bool) -> StoredState {
     let shards = replica.iter_stored_shards().map(|(id, shard)| {
-        let state = if has_lost_state { MemberState::Lost } else { shard.state };
+        let state = if has_lost_state(id) { MemberState::Lost } else { shard.state };
         (id, StoredShard { state, ..shard })
     });
     let (map, records) = (replica.get_map().clone(), Vec::from_iter(replica.iter_shard_records()));

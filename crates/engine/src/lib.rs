@@ -27,7 +27,7 @@ pub use engine::{
     TransferInfo, is_space_scarce,
 };
 pub use error::{OpenError, StorageError};
-pub use index::IdleIndex;
+pub use index::{IdleIndex, is_index_verification_due};
 pub use inspection::{inspect_directory, read_cluster_id};
 pub use options::StorageOptions;
 pub use outbox::{Destination, Group, Outbox};

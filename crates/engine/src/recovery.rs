@@ -3,17 +3,17 @@
 //! Damage that may have lost a change is recorded in the root before any file that shows it is
 //! overwritten or removed.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use pagegate_protocol::{ClusterId, ClusterMap, DatabaseId, LogState, PAGE_SIZE};
-use pagegate_replication::instrumentation::count_branch;
+use pagegate_protocol::{ClusterId, ClusterMap, DatabaseId, LogState, PAGE_SIZE, ShardId};
+use pagegate_replication::instrumentation::{Bug, count_branch, has_bug};
 use pagegate_replication::replica::{Change, LogChange, Replica};
 
 use crate::catalog::{Catalog, parse_catalog_name};
 use crate::disk::SPARE_SUFFIX;
-use crate::engine::{Engine, OpenStore, build_staged_entry};
-use crate::index::{IdleIndex, ReadMode, scan_runs};
+use crate::engine::{Engine, OpenStore, build_staged_entry, remove_unused_file};
+use crate::index::{IdleIndex, VERIFICATION_FILE_NAME, is_index_verification_due, repair_runs};
 use crate::outbox::Outbox;
 use crate::pages::{Entry, FileId, PageError, Source, read_tail};
 use crate::root::{self, MigrationPhase, Root, RootFiles, StoredRoot};
@@ -46,23 +46,8 @@ pub fn recover_state(
 ) -> Result<RecoveredState, OpenError> {
     // The previous process may have renamed or created a file without an fsync.
     directory.sync()?;
-    let mut store = open_store(directory, identity.clone(), map.clone(), nonce)?;
-    if store.committer.root.migration != MigrationPhase::Finished {
-        format1::finish_migration(directory, &mut store, options)?;
-    }
-    let ReplayedStore { mut replica, replay, damaged_tails } = loop {
-        if let Some(replayed) = replay_store(directory, &mut store, nonce)? {
-            break replayed;
-        }
-        let files = (identity.clone(), store.committer.get_root_files().clone());
-        store = create_store(
-            directory,
-            files,
-            (map.cluster_id, map.clone()),
-            MigrationPhase::Finished,
-            nonce,
-        )?;
-    };
+    let (mut store, ReplayedStore { mut replica, replay, damaged_tails }) =
+        open_and_replay_store(directory, &identity, &map, options, nonce)?;
     replica.set_repair_rate(options.repair_bytes_per_s);
     replica.set_copy_request_bytes((options.transfer_slice_page_count * PAGE_SIZE) as u64);
     replica.set_staging_bytes(options.dedicated_file_bytes);
@@ -78,7 +63,13 @@ pub fn recover_state(
         count_branch("recovery: lost state detected");
         tracing::error!("the data directory is damaged; recovering from peers");
     }
-    replica.start(committer.root.has_lost_state, &mut outbox);
+    if !has_bug(Bug::IgnoreLostIndexBlock) {
+        committer.root.iter_lost_shards().for_each(|id| replica.record_lost_logs(id, &mut outbox));
+    }
+    replica.start(committer.root.has_lost_every_shard(), &mut outbox);
+    if is_index_verification_due(directory)? {
+        remove_unused_file(directory, VERIFICATION_FILE_NAME)?;
+    }
     store.remove_unused_files(directory)?;
     store.damaged_copy_count += replay.count_damaged_root_copies();
     let wal = replay.open_writer(options, nonce)?;
@@ -103,6 +94,63 @@ pub fn recover_state(
     Ok(RecoveredState { replica, outbox, engine, wal, root_files })
 }
 
+/// Opens and replays the store. If its index has damage, it repairs that and begins again. If a footer
+/// is lost, it begins with an empty store.
+fn open_and_replay_store(
+    directory: &Directory,
+    identity: &Identity,
+    map: &Arc<ClusterMap>,
+    options: &StorageOptions,
+    nonce: u64,
+) -> Result<(OpenStore, ReplayedStore), OpenError> {
+    let mut repairs_index = is_index_verification_due(directory)?;
+    loop {
+        let mut store = open_store(directory, identity.clone(), map.clone(), nonce)?;
+        if store.committer.root.migration != MigrationPhase::Finished {
+            format1::finish_migration(directory, &mut store, options)?;
+        }
+        let repair = repairs_index.then(|| repair_index(directory, &mut store));
+        if let Some(lost_shards) = discard_index_damage(repair.transpose())?
+            && let Some(replayed) =
+                replay_store(directory, &mut store, lost_shards.unwrap_or_default(), nonce)?
+        {
+            return Ok((store, replayed));
+        }
+        if std::mem::replace(&mut repairs_index, true) {
+            count_branch("recovery: index lost");
+            let files = (identity.clone(), store.committer.get_root_files().clone());
+            let map = (map.cluster_id, map.clone());
+            create_store(directory, files, map, MigrationPhase::Finished, nonce)?;
+        }
+    }
+}
+
+fn discard_index_damage<T>(result: Result<T, StorageError>) -> Result<Option<T>, StorageError> {
+    match result {
+        Err(StorageError::Damaged(reason)) => {
+            tracing::error!(reason, "both copies of a part of the index are damaged");
+            Ok(None)
+        }
+        result => result.map(Some),
+    }
+}
+
+/// Gives the root in memory an index without lost blocks. Returns the shards that had one.
+fn repair_index(
+    directory: &Directory,
+    store: &mut OpenStore,
+) -> Result<BTreeSet<ShardId>, StorageError> {
+    let OpenStore { inventory, committer, .. } = store;
+    if committer.root.runs.is_empty() {
+        return Ok(BTreeSet::new());
+    }
+    let number = inventory.allocate_number();
+    let (run, lost_shards) = repair_runs(directory, &committer.root.runs, &committer.map, number)?;
+    tracing::warn!(?lost_shards, "the index was written again without its lost blocks");
+    committer.root.runs = vec![run];
+    Ok(lost_shards)
+}
+
 /// The state in a catalog and its WAL.
 pub(crate) struct ReplayedStore {
     pub replica: Replica,
@@ -110,11 +158,12 @@ pub(crate) struct ReplayedStore {
     damaged_tails: Vec<DatabaseId>,
 }
 
-/// Rebuilds the replica of `store`, and notes damage in its root. It changes no file. Returns `None`
-/// if a part of the index is lost.
+/// Rebuilds the replica of `store`, and notes damage in its root, with the `lost_shards` of a repair
+/// of the index. It changes no data. Returns `None` if the index needs a repair.
 pub(crate) fn replay_store(
     directory: &Directory,
     store: &mut OpenStore,
+    lost_shards: BTreeSet<ShardId>,
     nonce: u64,
 ) -> Result<Option<ReplayedStore>, StorageError> {
     let OpenStore { inventory, committer, .. } = store;
@@ -124,13 +173,8 @@ pub(crate) fn replay_store(
     for batch in entries.chunks(TAIL_BATCH_COUNT) {
         damaged_tails.extend(restore_logs(directory, batch, &mut replica)?);
     }
-    match restore_idle_logs(directory, store, &mut replica) {
-        Err(StorageError::Damaged(reason)) => {
-            count_branch("recovery: index lost");
-            tracing::error!(reason, "both copies of the index are damaged");
-            return Ok(None);
-        }
-        result => result?,
+    if discard_index_damage(open_index(directory, store, &mut replica))?.is_none() {
+        return Ok(None);
     }
     let OpenStore { inventory, committer, .. } = store;
     for (id, record) in &committer.shards {
@@ -169,43 +213,35 @@ pub(crate) fn replay_store(
 
     committer.root.has_lost_state &= !is_loss_in_shards;
     if replay.has_damage || !damaged_tails.is_empty() {
-        (committer.root.has_lost_state, committer.root.lost_state_lsn) = (true, replay.next_lsn);
+        committer.root.record_loss(None, replay.next_lsn);
+    } else if !lost_shards.is_empty() {
+        committer.root.record_loss(Some(lost_shards), replay.next_lsn);
     }
     staged.retain(|id, entry| {
         replica.get_log(*id).is_some_and(|log| log.pages.copy_number == entry.copy_number)
     });
     store.add_staged_entries(directory, staged);
-    // The scan has read every block, so another start can read this one.
-    if let Some(error) = store.inventory.index.get_failure() {
-        return Err(StorageError::Retryable(error.to_string()));
-    }
-    Ok(Some(ReplayedStore { replica, replay, damaged_tails }))
+    let replayed = ReplayedStore { replica, replay, damaged_tails };
+    discard_index_damage(store.inventory.index.get_failure().cloned().map_or(Ok(replayed), Err))
 }
 
-/// Opens the index, and reads each of its entries from the device. The digests, the wake times and the
-/// live bytes of the files follow from them, so none of those is stored.
-fn restore_idle_logs(
+/// Opens the index, and passes on the totals of the entries that the catalog does not replace.
+fn open_index(
     directory: &Directory,
     store: &mut OpenStore,
     replica: &mut Replica,
 ) -> Result<(), StorageError> {
     let OpenStore { inventory, committer, .. } = store;
     inventory.index = Arc::new(IdleIndex::open(directory, &committer.root.runs)?);
-    replica.set_idle_logs(inventory.index.clone());
-    let ids = DatabaseId::MIN..=DatabaseId::MAX;
-    for item in
-        scan_runs(&inventory.index.get_runs(), ids, ReadMode::Direct(directory)).decode_entries()
-    {
-        let (id, entry) = item?;
-        if !replica.is_log_resident(id) {
-            inventory.add_idle_entry(&entry);
-            replica.restore_idle_log(id, entry.restore_log(Vec::new()));
-        }
+    let resident_ids = inventory.iter_entries(None).map(|(id, _)| id);
+    let totals = inventory.index.read_totals(&committer.map, resident_ids)?;
+    replica.set_idle_logs(inventory.index.clone(), totals.logs);
+    for (id, bytes) in totals.file_bytes {
+        // A read or the scrub reports a file that is missing.
+        let read_length =
+            || directory.open(&id.to_string()).and_then(|it| it.get_length()).unwrap_or(0);
+        inventory.add_idle_file(id, bytes as u64, read_length);
     }
-    // A read or the scrub reports a file that is missing.
-    inventory.measure_files(|id| {
-        directory.open(&id.to_string()).and_then(|it| it.get_length()).unwrap_or(0)
-    });
     Ok(())
 }
 

@@ -7,10 +7,11 @@
 //! file = "pagegate"  format_version:u32le  revision:u32le  postcard(Root)  zeros  crc32c(all before):u32le
 //! ```
 
+use std::collections::BTreeSet;
 use std::fmt;
 
 use pagegate_protocol::codec::{self, FileError};
-use pagegate_protocol::{ClusterId, NodeId, compute_checksum};
+use pagegate_protocol::{ClusterId, NodeId, ShardId, compute_checksum};
 use pagegate_replication::instrumentation::count_branch;
 use serde::{Deserialize, Serialize};
 
@@ -23,8 +24,10 @@ use crate::{BLOCK_BYTES, DataFile, Directory, OpenError, StorageError};
 /// The version of the root, and of all files that it refers to.
 const FORMAT_VERSION: u32 = 3;
 /// Increases with each change of a format before its release. Other revisions are refused.
-const FORMAT_REVISION: u32 = 1;
+const FORMAT_REVISION: u32 = 2;
 const FORMAT_2_REVISION: u32 = 2;
+/// The most shards that the root names as having lost state. With more, all have.
+const MAX_LOST_SHARD_COUNT: usize = 256;
 pub(crate) const MAGIC: &[u8; 8] = b"pagegate";
 /// The names of format 1's manifests, so that a format 1 binary finds the version and refuses it.
 pub(crate) const FILE_NAMES: [&str; 2] = ["manifest-a", "manifest-b"];
@@ -87,6 +90,8 @@ pub(crate) struct Root {
     pub cluster_id: Option<ClusterId>,
     /// Of the index, newest first.
     pub runs: Vec<RunReference>,
+    /// The shards to which `has_lost_state` applies. If it is empty, that applies to all.
+    pub lost_shards: BTreeSet<ShardId>,
 }
 
 /// What the two files hold.
@@ -110,13 +115,35 @@ impl Root {
             catalog,
             cluster_id: None,
             runs: Vec::new(),
+            lost_shards: BTreeSet::new(),
         }
+    }
+
+    /// Adds `shards` to those that have lost state, or with `None` all shards. `lsn` ends the WAL.
+    pub fn record_loss(&mut self, shards: Option<BTreeSet<ShardId>>, lsn: u64) {
+        let earlier = std::mem::take(&mut self.lost_shards);
+        let shards = match self.has_lost_state {
+            true => shards.filter(|_| !earlier.is_empty()).map(|shards| &shards | &earlier),
+            false => shards,
+        };
+        self.lost_shards = shards.filter(|it| it.len() <= MAX_LOST_SHARD_COUNT).unwrap_or_default();
+        (self.has_lost_state, self.lost_state_lsn) = (true, lsn);
+    }
+
+    pub fn has_lost_every_shard(&self) -> bool {
+        self.has_lost_state && self.lost_shards.is_empty()
+    }
+
+    /// Iterates over the shards that have lost state, unless all have.
+    pub fn iter_lost_shards(&self) -> impl Iterator<Item = ShardId> {
+        self.lost_shards.iter().copied().filter(|_| self.has_lost_state)
     }
 
     fn is_in_range(&self) -> bool {
         self.sequence <= MAX_COUNTER
             && self.catalog.is_in_range()
             && self.runs.len() <= MAX_RUN_COUNT
+            && self.lost_shards.len() <= MAX_LOST_SHARD_COUNT
             && self.runs.iter().all(RunReference::is_in_range)
     }
 

@@ -8,7 +8,7 @@ use pagegate_transport::NodeConfig;
 use crate::server::{Exit, ServerOptions, run_server};
 use crate::{Directory, DirectoryDisk, Identity, NodeError, OpenError, standby};
 
-/// How long the last write of a suspended server may keep the data directory locked.
+/// How long the last write of a stopped server may keep the data directory locked.
 const UNLOCK_TIMEOUT: Duration = Duration::from_secs(60);
 const UNLOCK_POLL_INTERVAL: Duration = Duration::from_millis(10);
 
@@ -24,9 +24,10 @@ pub async fn run_node(
         node: config.id,
         shard_count: config.shard_count,
     };
-    let (mut shutdown, mut is_suspended) = (std::pin::pin!(shutdown), false);
+    let (mut shutdown, mut last_exit) = (std::pin::pin!(shutdown), None);
     loop {
-        let timeout = if is_suspended { UNLOCK_TIMEOUT } else { Duration::ZERO };
+        let timeout = if last_exit.is_some() { UNLOCK_TIMEOUT } else { Duration::ZERO };
+        let is_suspended = matches!(last_exit, Some(Exit::Suspension));
         let disk = Arc::new(lock_directory(&config, timeout).await?);
         let directory = Directory::new(disk.clone());
         let map = tokio::select! {
@@ -36,7 +37,7 @@ pub async fn run_node(
         drop(directory);
         match run_server(&config, &options, (disk, identity.clone(), map), &mut shutdown).await? {
             Exit::Shutdown => return Ok(()),
-            Exit::Suspension => is_suspended = true,
+            exit => last_exit = Some(exit),
         }
     }
 }

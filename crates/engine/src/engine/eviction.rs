@@ -141,7 +141,7 @@ impl IndexTask {
         };
         match result {
             Err(error @ StorageError::Retryable(_)) => Ok(IndexOutcome::Failed(error)),
-            // The next start finds the same damage, and records it as lost state.
+            // The next start repairs the index.
             result => result,
         }
     }
@@ -249,7 +249,7 @@ impl Evictor {
                 number: context.inventory.allocate_number(),
                 entries,
                 runs: runs[..run_count].to_vec(),
-                has_every_run: run_count == runs.len(),
+                older_runs: runs[run_count..].to_vec(),
                 map: context.replica.get_map().clone(),
                 pause_number: context.replica.get_pause_id().number,
             }

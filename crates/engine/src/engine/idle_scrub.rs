@@ -31,6 +31,7 @@ impl IndexScrub {
         if self.first_id == DatabaseId::MIN {
             // The node still has a footer that both copies have lost, and writes it again.
             self.runs.iter().for_each(|run| drop(run.verify_footer(directory)));
+            self.runs.iter().try_for_each(|run| run.verify_totals(directory))?;
         }
         let ids = self.first_id..=DatabaseId::MAX;
         let scan = scan_runs(&self.runs, ids, ReadMode::Verified(directory));
@@ -52,7 +53,7 @@ impl IndexScrub {
             .try_for_each(|run| run.verify_names(directory, self.first_id, self.next_id))
     }
 
-    /// After an error the node must exit. Its next start finds the same damage.
+    /// After an error the node must exit. Its next start repairs the index.
     pub fn run(&mut self, directory: &Directory) -> Result<(), StorageError> {
         match self.read_entries(directory) {
             // The next pass tries again.

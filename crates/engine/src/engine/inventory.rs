@@ -99,24 +99,13 @@ impl Inventory {
         !self.has_pending_run && !self.index.may_contain(id)
     }
 
-    /// Accounts for an entry of the index at a start. Its new files have the length 0 so far.
-    pub fn add_idle_entry(&mut self, entry: &Entry) {
-        for extent in entry.iter_extents() {
-            self.last_file_number = self.last_file_number.max(extent.file.number);
-            self.used_files.entry(extent.file).or_insert(UsedFile {
-                length: 0,
-                live_bytes: 0,
-                idle_bytes: 0,
-            });
-            self.update_live_bytes(extent, u64::checked_add);
-        }
-        self.update_idle_bytes(entry, u64::checked_add);
-    }
-
-    /// Sets the length of each used file that has none.
-    pub fn measure_files(&mut self, read_length: impl Fn(FileId) -> u64) {
-        let files = self.used_files.iter_mut().filter(|(_, file)| file.length == 0);
-        files.for_each(|(id, file)| file.length = read_length(*id));
+    /// Accounts for the `bytes` that the entries of the index have in the segment `id`, at a start.
+    pub fn add_idle_file(&mut self, id: FileId, bytes: u64, read_length: impl FnOnce() -> u64) {
+        self.last_file_number = self.last_file_number.max(id.number);
+        let create_file = || UsedFile { length: read_length(), live_bytes: 0, idle_bytes: 0 };
+        let file = self.used_files.entry(id).or_insert_with(create_file);
+        (file.live_bytes, file.idle_bytes) = (file.live_bytes + bytes, bytes);
+        (self.live_bytes, self.idle_bytes) = (self.live_bytes + bytes, self.idle_bytes + bytes);
     }
 
     fn update_idle_bytes(&mut self, entry: &Entry, update: fn(u64, u64) -> Option<u64>) {

@@ -6,39 +6,62 @@
 //! ```text
 //! root -> footer of a run -> block of entries -> layers
 //!                         -> block of names
+//!                         -> totals
 //! ```
 //!
 //! Invariants:
 //! 1. Each arrow carries its target's checksum, and each run is stored twice.
 //! 2. A lookup that can read neither copy sets [`IdleIndex::get_failure`]. Its result is wrong, so
 //!    the driver checks that after each use of the node, and exits before anything leaves it.
-//! 3. A start reads every block of entries. If one is lost, so is the node's state, as with a
-//!    lost catalog, and its shards recover from both peers.
+//! 3. A start reads the footers and the [`totals`], and only the entries that the catalog or the WAL
+//!    replaces. After a failed lookup it reads all, and [`repair`]s the index.
+//! 4. A lost footer is a lost catalog: every shard recovers from both peers.
 //!
 //! See `journal/idle-index.md`.
 
+mod repair;
 mod run;
 mod scan;
 #[cfg(test)]
 mod tests;
+mod totals;
 mod writer;
 
 use std::ops::RangeInclusive;
 use std::sync::{Arc, OnceLock};
 
-use pagegate_protocol::{DatabaseId, ShardId};
+use pagegate_protocol::{ClusterMap, DatabaseId, ShardId};
 use pagegate_replication::instrumentation::{Bug, count_branch, has_bug};
 use pagegate_replication::replica::{IdleLogs, Log};
 use parking_lot::RwLock;
 
+pub use self::repair::is_index_verification_due;
+pub(crate) use self::repair::{VERIFICATION_FILE_NAME, repair_runs};
 pub(crate) use self::run::{MAX_RUN_COUNT, Run, RunReference};
 pub(crate) use self::scan::{ReadMode, scan_runs};
+use self::totals::Totals;
 pub(crate) use self::writer::RunMerge;
 use crate::pages::Entry;
 use crate::{Directory, StorageError};
 
 /// Newest first.
 pub(crate) type Runs = Arc<[Arc<Run>]>;
+
+/// `runs` are newest first.
+fn find_newest_entry<'a>(
+    mut runs: impl Iterator<Item = &'a Arc<Run>>,
+    id: DatabaseId,
+) -> Result<Option<Entry>, StorageError> {
+    let found = runs.find_map(|run| run.find_entry(id).transpose()).transpose()?;
+    Ok(found.filter(|entry| !entry.is_empty()))
+}
+
+/// `runs` are newest first.
+fn sum_totals(runs: &[Arc<Run>]) -> Result<Totals, StorageError> {
+    let mut totals = runs.iter().rev().map(|run| run.read_totals());
+    let oldest = totals.next().transpose()?.unwrap_or_default();
+    totals.try_fold(oldest, |mut sum, newer| newer.map(|newer| sum.add_totals(newer)).map(|()| sum))
+}
 
 /// Any thread may read it. Its runs change only under the node's lock.
 #[derive(Debug, Default)]
@@ -107,8 +130,22 @@ impl IdleIndex {
         if has_bug(Bug::OldestRunWins) {
             runs.reverse();
         }
-        let found = runs.iter().find_map(|run| run.find_entry(id).transpose()).transpose()?;
-        Ok(found.filter(|entry| !entry.is_empty()))
+        find_newest_entry(runs.iter(), id)
+    }
+
+    /// Returns the totals of the entries, without those of the databases `resident_ids`.
+    pub(crate) fn read_totals(
+        &self,
+        map: &ClusterMap,
+        resident_ids: impl Iterator<Item = DatabaseId>,
+    ) -> Result<Totals, StorageError> {
+        let mut totals = sum_totals(&self.get_runs())?;
+        for id in resident_ids {
+            self.read_entry(id)?.inspect(|entry| totals.add_entry(map, id, entry, -1));
+        }
+        let is_consistent = totals.normalize(map);
+        let error = || StorageError::Damaged("the totals of the index are inconsistent".to_owned());
+        is_consistent.then_some(totals).ok_or_else(error)
     }
 
     /// It blocks on the disk, unless [`Self::prefetch_entry`] has loaded the block.

@@ -1,8 +1,8 @@
 //! The format of a run, and lookups in it.
 //!
 //! ```text
-//! run         = (entry_block | name_block)*  postcard(Footer)
-//! entry_block = postcard((id, bytes))*     by identifier; bytes = postcard(Entry), or none if empty
+//! run         = (entry_block | name_block)*  postcard(Totals)  postcard(Footer)
+//! entry_block = postcard((id, bytes))*     of one shard, by identifier; bytes = postcard(Entry), or none if empty
 //! name_block  = postcard((id, name))*      of one shard, by name
 //! ```
 
@@ -14,6 +14,9 @@ use pagegate_replication::instrumentation::count_branch;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
+use super::repair::request_verification;
+use super::totals::Totals;
+use crate::disk::STEP_BYTES;
 use crate::pages::{Entry, FileId, FileKind, MAX_COUNTER, WrittenFile};
 use crate::{DataFile, Directory, StorageError};
 
@@ -23,7 +26,7 @@ pub(crate) const MAX_RUN_COUNT: usize = 32;
 pub(super) const MAX_ENTRIES_PER_BLOCK: usize = 100;
 
 /// A checksummed range of a run.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(super) struct Location {
     pub offset: u64,
     pub length: u32,
@@ -73,21 +76,21 @@ impl RunReference {
 
 /// A Bloom filter of 1,024 bits. Its hash function is a part of the format.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
-pub(super) struct Filter([u64; 16]);
+pub(super) struct Filter([[u8; 32]; 4]);
 
 impl Filter {
-    fn list_bits(id: DatabaseId) -> [(usize, u64); 5] {
+    fn list_bits(id: DatabaseId) -> [(usize, u8); 5] {
         let hash = xxh3_64(&id.to_bytes());
         [0, 10, 20, 30, 40]
-            .map(|shift| (((hash >> (shift + 6)) & 15) as usize, 1 << ((hash >> shift) & 63)))
+            .map(|shift| (((hash >> (shift + 3)) & 127) as usize, 1 << ((hash >> shift) & 7)))
     }
 
     pub fn insert(&mut self, id: DatabaseId) {
-        Self::list_bits(id).into_iter().for_each(|(word, mask)| self.0[word] |= mask);
+        Self::list_bits(id).into_iter().for_each(|(index, mask)| self.0.as_flattened_mut()[index] |= mask);
     }
 
-    fn may_contain(&self, id: DatabaseId) -> bool {
-        Self::list_bits(id).into_iter().all(|(word, mask)| self.0[word] & mask != 0)
+    pub fn may_contain(&self, id: DatabaseId) -> bool {
+        Self::list_bits(id).into_iter().all(|(index, mask)| self.0.as_flattened()[index] & mask != 0)
     }
 }
 
@@ -109,6 +112,13 @@ pub(super) struct NameBlock {
 pub(super) struct Footer {
     pub entry_blocks: Vec<EntryBlock>,
     pub name_blocks: Vec<NameBlock>,
+    pub totals: Location,
+}
+
+/// Returns the first of `blocks`, as many as one read of a scan takes.
+pub(super) fn select_span(blocks: &[EntryBlock]) -> &[EntryBlock] {
+    let end = blocks[0].location.offset + STEP_BYTES as u64;
+    &blocks[..blocks.partition_point(|it| it.location.get_end() <= end).max(1)]
 }
 
 /// The two open files of a run.
@@ -126,6 +136,19 @@ impl Copies {
             Some(error) => Err(error.clone()),
             None => Ok(Self(files)),
         }
+    }
+
+    /// Returns the `blocks` of the file `copy` with one read, unless any of them fails.
+    pub fn read_span(&self, copy: usize, blocks: &[EntryBlock]) -> Option<Vec<Bytes>> {
+        let (start, end) = (blocks[0].location.offset, blocks.last()?.location.get_end());
+        let file = self.0[copy].as_ref().ok()?;
+        let span = Bytes::from(file.read_range(start, (end - start) as usize).ok()?);
+        let extract = |&EntryBlock { location, .. }| {
+            let range = (location.offset - start) as usize..(location.get_end() - start) as usize;
+            let bytes = span.get(range)?;
+            location.is_matched_by(bytes).then(|| span.slice_ref(bytes))
+        };
+        blocks.iter().map(extract).collect()
     }
 
     pub fn read_copy(&self, copy: usize, location: Location) -> Result<Bytes, StorageError> {
@@ -149,6 +172,7 @@ pub(crate) struct Run {
     pub(super) footer: Footer,
     /// They read through the kernel's cache.
     pub(super) copies: Copies,
+    directory: Directory,
     /// Whether a part of one copy is unusable, so that the run must be written again.
     is_damaged: AtomicBool,
 }
@@ -192,6 +216,7 @@ impl Run {
             pause_number,
             footer: Footer::default(),
             copies,
+            directory: directory.clone(),
             is_damaged: AtomicBool::new(false),
         };
         let bytes = run.verify_footer(directory)?;
@@ -203,6 +228,7 @@ impl Run {
                 left.last_id < right.last_id && left.location.offset < right.location.offset
             }) && entry_locations
                 .chain(name_locations)
+                .chain([footer.totals])
                 .all(|it| it.offset < end && it.get_end() <= end)
         };
         let footer = codec::decode_next(&mut &bytes[..]).ok().filter(is_well_formed);
@@ -216,6 +242,46 @@ impl Run {
     pub fn verify_footer(&self, directory: &Directory) -> Result<Bytes, StorageError> {
         let copies = Copies::open(directory, self.reference.number, Directory::open_direct)?;
         self.read_verified(&copies, self.reference.footer, true)
+    }
+
+    /// Reads both copies of the totals from the device.
+    pub fn verify_totals(&self, directory: &Directory) -> Result<(), StorageError> {
+        let copies = Copies::open(directory, self.reference.number, Directory::open_direct)?;
+        self.read_required(&copies, self.footer.totals, true).map(drop)
+    }
+
+    pub(super) fn read_totals(&self) -> Result<Totals, StorageError> {
+        let bytes = self.read_required(&self.copies, self.footer.totals, false)?;
+        codec::decode_next(&mut &bytes[..]).map_err(|_| self.report_malformed())
+    }
+
+    /// Reads every block of entries from the device. Forgets and returns those that are lost, each with
+    /// an identifier below its first.
+    pub(super) fn remove_lost_blocks(
+        &mut self,
+        directory: &Directory,
+    ) -> Result<Vec<(DatabaseId, EntryBlock)>, StorageError> {
+        let copies = Copies::open(directory, self.reference.number, Directory::open_direct)?;
+        let is_well_formed = |block: &Bytes| {
+            iter_records(block).all(|it| it.and_then(|(_, bytes)| decode_entry(bytes)).is_some())
+        };
+        let (blocks, mut lost) = (std::mem::take(&mut self.footer.entry_blocks), Vec::new());
+        let (mut remaining, mut previous_id) = (&blocks[..], DatabaseId::MIN);
+        while !remaining.is_empty() {
+            let span = select_span(remaining);
+            remaining = &remaining[span.len()..];
+            let mut contents = copies.read_span(0, span).into_iter().flatten();
+            for block in span {
+                let read_block = || self.read_verified(&copies, block.location, false);
+                match contents.next().map_or_else(read_block, Ok) {
+                    Ok(bytes) if is_well_formed(&bytes) => self.footer.entry_blocks.push(*block),
+                    Ok(_) | Err(StorageError::Damaged(_)) => lost.push((previous_id, *block)),
+                    Err(error) => return Err(error),
+                }
+                previous_id = block.last_id;
+            }
+        }
+        Ok(lost)
     }
 
     /// Checks both copies of the blocks of names that lie between the entries `first_id` and `next_id`.
@@ -244,17 +310,30 @@ impl Run {
     }
 
     pub fn report_malformed(&self) -> StorageError {
-        self.reference.report_malformed()
+        let error = self.reference.report_malformed();
+        request_verification(&self.directory, &error);
+        error
     }
 
     pub fn count_memory_bytes(&self) -> u64 {
-        let Footer { entry_blocks, name_blocks } = &self.footer;
+        let Footer { entry_blocks, name_blocks, .. } = &self.footer;
         let name_bytes: usize = name_blocks.iter().map(|block| block.last_name.len()).sum();
         (size_of_val(&entry_blocks[..]) + size_of_val(&name_blocks[..]) + name_bytes) as u64
     }
 
+    /// Like [`Self::read_verified`], for a part without which the node cannot continue.
+    pub(super) fn read_required(
+        &self,
+        copies: &Copies,
+        location: Location,
+        reads_both: bool,
+    ) -> Result<Bytes, StorageError> {
+        let result = self.read_verified(copies, location, reads_both);
+        result.inspect_err(|error| request_verification(&self.directory, error))
+    }
+
     /// Reads `location` from the first intact copy, and with `reads_both` checks the other too.
-    pub(super) fn read_verified(
+    fn read_verified(
         &self,
         copies: &Copies,
         location: Location,
@@ -291,7 +370,7 @@ impl Run {
 
     pub(super) fn find_entry(&self, id: DatabaseId) -> Result<Option<Entry>, StorageError> {
         let Some(location) = self.find_block(id) else { return Ok(None) };
-        let block = self.read_verified(&self.copies, location, false)?;
+        let block = self.read_required(&self.copies, location, false)?;
         let found = iter_records(&block).find(|record| record.is_none_or(|(own, _)| own == id));
         let decode = |record: Option<(_, &[u8])>| decode_entry(record?.1);
         found.map(|record| decode(record).ok_or_else(|| self.report_malformed())).transpose()

@@ -7,8 +7,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use pagegate_protocol::DatabaseId;
 
-use super::run::{Copies, EntryBlock, Run, decode_entry, iter_records};
-use crate::disk::STEP_BYTES;
+use super::run::{Copies, Run, decode_entry, iter_records, select_span};
 use crate::pages::Entry;
 use crate::{Directory, StorageError};
 
@@ -35,25 +34,12 @@ struct RunCursor {
     entries: VecDeque<RawEntry>,
 }
 
-/// Returns the `blocks` of the file `copy` with one read, unless any of them fails.
-fn read_span(copies: &Copies, copy: usize, blocks: &[EntryBlock]) -> Option<Vec<Bytes>> {
-    let (start, end) = (blocks[0].location.offset, blocks.last()?.location.get_end());
-    let file = copies.0[copy].as_ref().ok()?;
-    let span = Bytes::from(file.read_range(start, (end - start) as usize).ok()?);
-    let extract = |&EntryBlock { location, .. }| {
-        let bytes =
-            span.get((location.offset - start) as usize..(location.get_end() - start) as usize)?;
-        location.is_matched_by(bytes).then(|| span.slice_ref(bytes))
-    };
-    blocks.iter().map(extract).collect()
-}
-
 impl RunCursor {
     fn read_blocks(&mut self, mode: ReadMode<'_>) -> Result<Vec<Bytes>, StorageError> {
         let (run, blocks) =
             (&self.run, &self.run.footer.entry_blocks[self.next_block..self.end_block]);
         let (ReadMode::Direct(directory) | ReadMode::Verified(directory)) = mode else {
-            return Ok(vec![run.read_verified(&run.copies, blocks[0].location, false)?]);
+            return Ok(vec![run.read_required(&run.copies, blocks[0].location, false)?]);
         };
         let copies = match &mut self.direct_copies {
             Some(copies) => copies,
@@ -61,13 +47,12 @@ impl RunCursor {
                 none.insert(Copies::open(directory, run.reference.number, Directory::open_direct)?)
             }
         };
-        let end = blocks[0].location.offset + STEP_BYTES as u64;
-        let blocks = &blocks[..blocks.partition_point(|it| it.location.get_end() <= end).max(1)];
+        let blocks = select_span(blocks);
         let reads_both = matches!(mode, ReadMode::Verified(_));
-        match read_span(copies, 0, blocks) {
-            Some(bytes) if !reads_both || read_span(copies, 1, blocks).is_some() => Ok(bytes),
+        match copies.read_span(0, blocks) {
+            Some(bytes) if !reads_both || copies.read_span(1, blocks).is_some() => Ok(bytes),
             _ => {
-                blocks.iter().map(|it| run.read_verified(copies, it.location, reads_both)).collect()
+                blocks.iter().map(|it| run.read_required(copies, it.location, reads_both)).collect()
             }
         }
     }

@@ -2,12 +2,13 @@
 
 use std::collections::BTreeMap;
 
-use pagegate_protocol::{ClusterMap, DatabaseName, Generation, NodeId, NodeInfo};
+use pagegate_protocol::{DatabaseName, Generation, NodeId, NodeInfo, Record, RecordKind, WakeTime};
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
 
 use super::*;
 use crate::MemoryDisk;
+use crate::pages::{Extent, FileId, FileKind, Layer};
 
 const NAME_COUNT: u64 = 3000;
 const ALL_IDS: RangeInclusive<DatabaseId> = DatabaseId::MIN..=DatabaseId::MAX;
@@ -21,6 +22,20 @@ struct Fixture {
     index: IdleIndex,
     map: Arc<ClusterMap>,
     expected: BTreeMap<DatabaseId, Entry>,
+}
+
+/// Gives `entry` a layer in the segment `number`, and possibly a wake time.
+fn add_page(entry: &mut Entry, number: u64, random: &mut StdRng) {
+    let start = RecordKind::new_start(entry.base.name.clone().unwrap(), true);
+    let time = random.random_bool(0.5).then(|| WakeTime::from_unix_ms(random.random_range(0..1000)));
+    for kind in [start, RecordKind::WakeBatch(time)] {
+        let previous = entry.base.head.position;
+        entry.base.apply(&Record::seal(entry.promised, previous, kind, 1, 4096, Default::default()));
+    }
+    let file = FileId { kind: FileKind::Segment, number };
+    let extent = Extent { file, offset: 0, length: random.random_range(1..5000), checksum: 0 };
+    let layer = Layer { extent, index_length: 0, level: 0, last_change: 2, last_page_index: 0 };
+    entry.replace_layers(0..0, Some(layer));
 }
 
 /// Writes several runs of random entries, each merged with a random number of the earlier ones.
@@ -38,6 +53,9 @@ fn create_fixture(seed: u64) -> Fixture {
             if random.random_bool(0.8) {
                 entry.promised = Generation { epoch: number, ..Generation::default() };
                 entry.base.name = Some(name.clone());
+                if random.random_bool(0.3) {
+                    add_page(&mut entry, number, &mut random);
+                }
             }
             entries.insert(name.to_id(), entry);
         }
@@ -47,7 +65,7 @@ fn create_fixture(seed: u64) -> Fixture {
             number,
             entries: entries.iter().map(|(id, entry)| (*id, entry.clone().into())).collect(),
             runs: runs[..count].to_vec(),
-            has_every_run: count == runs.len(),
+            older_runs: runs[count..].to_vec(),
             map: map.clone(),
             pause_number: 0,
         };
@@ -83,7 +101,59 @@ fn check_contents(Fixture { directory, index, map, expected }: &Fixture) {
         let ids = expected.range(map.get_id_range(shard)).map(|(id, _)| *id);
         assert_eq!(found, ids.filter(has_prefix).collect::<Vec<_>>(), "{prefix}");
     }
+    let is_resident = |id: &DatabaseId| id.to_bytes()[15] < 30;
+    let mut totals = Totals::default();
+    let idle = expected.iter().filter(|(id, _)| !is_resident(id));
+    idle.for_each(|(id, entry)| totals.add_entry(map, *id, entry, 1));
+    let resident_ids = (0..NAME_COUNT).map(|number| build_name(number).to_id()).filter(is_resident);
+    assert_eq!(index.read_totals(map, resident_ids).unwrap(), totals);
     assert_eq!(index.get_failure(), None);
+}
+
+#[test]
+fn a_repair_drops_only_entries_of_the_shards_with_a_lost_block_and_keeps_no_stale_one() {
+    for seed in 0..12 {
+        let mut fixture = create_fixture(seed);
+        let (directory, runs) = (fixture.directory.clone(), fixture.index.get_runs());
+        let mut random = StdRng::seed_from_u64(seed);
+        let run = &runs[random.random_range(0..runs.len())];
+        let block = run.footer.entry_blocks[random.random_range(0..run.footer.entry_blocks.len())];
+        for file in run.reference.list_files() {
+            let file = directory.open(&file.id.to_string()).unwrap();
+            for location in [block.location, run.footer.totals] {
+                file.write_all_at(b"damage", location.offset).unwrap();
+            }
+        }
+        assert!(!is_index_verification_due(&directory).unwrap());
+        assert!(run.find_entry(block.last_id).is_err());
+        assert!(is_index_verification_due(&directory).unwrap());
+
+        let references: Vec<_> = runs.iter().map(|run| run.reference).collect();
+        let (run, lost_shards) = repair_runs(&directory, &references, &fixture.map, 9).unwrap();
+        let shard = fixture.map.get_shard(block.last_id);
+        assert_eq!(Vec::from_iter(lost_shards), [shard]);
+        fixture.index = IdleIndex::open(&directory, &[run]).unwrap();
+        let is_dropped = |id: &DatabaseId, _: &mut Entry| fixture.index.find_entry(*id).is_none();
+        let dropped: Vec<_> = fixture.expected.extract_if(.., is_dropped).collect();
+        assert!(dropped.len() <= 2 * run::MAX_ENTRIES_PER_BLOCK, "{} entries", dropped.len());
+        assert!(dropped.iter().all(|(id, _)| fixture.map.get_shard(*id) == shard));
+        check_contents(&fixture);
+    }
+}
+
+#[test]
+fn a_start_reads_no_block_of_entries() {
+    let Fixture { directory, index, map, .. } = create_fixture(1);
+    let expected = index.read_totals(&map, std::iter::empty()).unwrap();
+    for run in index.get_runs().iter() {
+        for file in run.reference.list_files() {
+            let zeros = vec![0; run.footer.totals.offset as usize];
+            directory.open(&file.id.to_string()).unwrap().write_all_at(&zeros, 0).unwrap();
+        }
+    }
+    let references: Vec<_> = index.get_runs().iter().map(|run| run.reference).collect();
+    let index = IdleIndex::open(&directory, &references).unwrap();
+    assert_eq!(index.read_totals(&map, std::iter::empty()).unwrap(), expected);
 }
 
 #[test]

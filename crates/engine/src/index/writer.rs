@@ -11,6 +11,8 @@ use super::run::{
     list_file_ids,
 };
 use super::scan::{ReadMode, decode_raw_entry, scan_runs};
+use super::totals::Totals;
+use super::{find_newest_entry, sum_totals};
 use crate::pages::{Entry, Output};
 use crate::{Directory, StorageError};
 
@@ -47,6 +49,7 @@ impl RunWriter<'_> {
         bytes: &[u8],
     ) -> Result<(), StorageError> {
         if shard != self.shard {
+            self.write_entry_block()?;
             self.write_names()?;
             self.shard = shard;
         }
@@ -87,9 +90,10 @@ impl RunWriter<'_> {
         Ok(())
     }
 
-    fn finish(mut self) -> Result<RunReference, StorageError> {
+    fn finish(mut self, totals: &Totals) -> Result<RunReference, StorageError> {
         self.write_entry_block()?;
         self.write_names()?;
+        self.footer.totals = self.write_bytes(&codec::encode(totals))?;
         let bytes = codec::encode(&std::mem::take(&mut self.footer));
         let footer = self.write_bytes(&bytes)?;
         Ok(RunReference { number: self.number, entry_count: self.entry_count, footer })
@@ -104,14 +108,28 @@ pub(crate) struct RunMerge {
     pub entries: Vec<(DatabaseId, Arc<Entry>)>,
     /// The newest runs, newest first.
     pub runs: Vec<Arc<Run>>,
-    /// Whether no older run remains, in which an empty entry could hide another.
-    pub has_every_run: bool,
+    /// All others, newest first.
+    pub older_runs: Vec<Arc<Run>>,
     pub map: Arc<ClusterMap>,
     /// See [`Run::pause_number`].
     pub pause_number: u32,
 }
 
 impl RunMerge {
+    /// Returns the totals of the new run, if older runs remain. It looks up only `entries`, whose blocks
+    /// the node has read recently.
+    fn compute_difference(&self) -> Result<Totals, StorageError> {
+        let mut totals = sum_totals(&self.runs)?;
+        for (id, entry) in &self.entries {
+            let replaced = find_newest_entry(self.runs.iter().chain(&self.older_runs), *id)?;
+            if let Some(replaced) = replaced.filter(|_| !has_bug(Bug::CountReplacedEntry)) {
+                totals.add_entry(&self.map, *id, &replaced, -1);
+            }
+            totals.add_entry(&self.map, *id, entry, 1);
+        }
+        Ok(totals)
+    }
+
     fn write_entries(
         &self,
         directory: &Directory,
@@ -121,9 +139,15 @@ impl RunMerge {
         let (number, shard) = (self.number, ShardId(0));
         let mut writer =
             RunWriter { output, number, footer, entry_count: 0, block, block_ids, shard, names };
-        let keeps_empty = !self.has_every_run && !has_bug(Bug::DropEmptyEntryEarly);
+        let has_every_run = self.older_runs.is_empty();
+        let mut totals = if has_every_run { Totals::default() } else { self.compute_difference()? };
+        // An empty entry hides one in an older run.
+        let keeps_empty = !has_every_run && !has_bug(Bug::DropEmptyEntryEarly);
         let mut add_entry = |id, entry: &Entry, bytes: Option<&[u8]>| {
             let key = (self.map.get_shard(id), id);
+            if has_every_run {
+                totals.add_entry(&self.map, id, entry, 1);
+            }
             match bytes {
                 _ if entry.is_empty() && !keeps_empty => Ok(()),
                 _ if entry.is_empty() => writer.add_entry(key, entry, &[]),
@@ -145,7 +169,7 @@ impl RunMerge {
             }
         }
         new_entries.try_for_each(|(id, entry)| add_entry(*id, entry, None))?;
-        writer.finish()
+        writer.finish(&totals)
     }
 
     /// Writes the run through `paced`, and opens it in `directory`. After an error it has no files.

@@ -1,6 +1,7 @@
 //! The databases of a replica, divided into partitions that threads can change at the same time.
 
 mod idle;
+mod idle_totals;
 mod saved_heads;
 mod wake_index;
 
@@ -14,6 +15,7 @@ use pagegate_protocol::{ClusterMap, DatabaseId, Position, ShardId, WakeTime};
 
 use self::idle::IdleDatabases;
 pub use self::idle::IdleLogs;
+pub use self::idle_totals::IdleTotals;
 use self::saved_heads::SavedHead;
 use self::wake_index::WakeIndex;
 use super::database::Database;

@@ -45,7 +45,7 @@ use self::copy_replies::CopyReply;
 pub use self::copy_staging::{StageResult, StageTask};
 use self::database::Database;
 use self::databases::Databases;
-pub use self::databases::{IdleLogs, LogPartition};
+pub use self::databases::{IdleLogs, IdleTotals, LogPartition};
 pub use self::interface::*;
 pub use self::log::{BasePages, Log, PageCondition};
 use self::membership::Membership;

@@ -55,6 +55,11 @@ impl Simulation {
         let state = &mut self.nodes[node];
         let replica = state.process.as_ref().expect("the node has started").node.get_replica();
         state.incarnation_history.record_start(node, replica);
+        let index = state.process.as_ref().expect("the node has started").node.get_index();
+        assert!(
+            replica.has_exact_idle_totals() || index.get_failure().is_some(),
+            "wrong totals: node {node} recovered others than those of its idle logs"
+        );
         assert!(
             state.is_damaged || recovered.includes(&state.synced_marks),
             "synced state lost: node {node} recovered {recovered:?} after {:?}",
@@ -176,7 +181,8 @@ impl Simulation {
             let now = Duration::from_secs(3600) * step;
             if let Some(job) = std::iter::from_fn(|| copy.take_job(now)).find(|job| job.is_scrub())
             {
-                copy.complete_job(job.run(&context, |_, _| ()).expect("a scrub has no fsync"), now);
+                let completion = job.run(&context, |_, _| ());
+                copy.complete_job(completion.map_err(|_| "its index has lost a block")?, now);
             }
         }
         if copy.get_status().damage_count == 0 && !copy.get_index().has_damaged_copy() {

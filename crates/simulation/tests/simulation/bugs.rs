@@ -69,6 +69,9 @@ fn get_detection(bug: Bug) -> (&'static str, Option<fn()>) {
         Bug::EvictChangedLog => ("too few copies", None),
         Bug::OldestRunWins => ("stale entry", Some(crate::idle_logs::an_idle_log_survives_a_power_loss_without_returning_to_memory)),
         Bug::DropEmptyEntryEarly => ("stale entry", Some(crate::idle_logs::a_removed_log_does_not_return_from_an_older_run)),
+        Bug::CountReplacedEntry => ("wrong totals", Some(crate::idle_logs::an_idle_log_survives_a_power_loss_without_returning_to_memory)),
+        Bug::ExposeEntryOfOlderRun => ("stale entry", Some(crate::idle_logs::a_lost_block_costs_only_its_shard_and_exposes_no_older_entry)),
+        Bug::IgnoreLostIndexBlock => ("wrong loss", Some(crate::idle_logs::a_lost_block_costs_only_its_shard_and_exposes_no_older_entry)),
         Bug::ResendDifferentBytes => ("resend differs", None),
         Bug::IgnoreLostReply => {
             ("no progress", Some(flow_control::only_a_lost_record_is_sent_again))

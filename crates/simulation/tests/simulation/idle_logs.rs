@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use pagegate_protocol::ShardId;
 use pagegate_replication::client::OpenMode;
 use pagegate_simulation::{Profile, RunOptions, Simulation, Termination, Write, run_seeds};
 
@@ -120,6 +121,66 @@ pub fn a_lost_entry_is_lost_state_and_returns_from_the_peers() {
     simulation.start_node(C);
     simulation.wait_until_complete();
     assert_eq!(simulation.get_log(A, 1).unwrap().compute_state().commit_sequence, 1);
+    simulation.check_recovery();
+}
+
+fn list_lost_shards(simulation: &Simulation) -> Vec<ShardId> {
+    let records = simulation.get_replica(A).unwrap().iter_shard_records();
+    records.filter(|(_, record)| record.get_state().has_lost_state()).map(|(id, _)| id).collect()
+}
+
+/// Waits until the scrub of A has found its damage, and starts it again while C is down.
+fn restart_after_damage(simulation: &mut Simulation) {
+    simulation.mark_damaged(A);
+    simulation.stop_node(C, Termination::Crash);
+    simulation.wait_until("the node has exited", |it| it.get_status(A).is_none());
+    simulation.start_node(A);
+    simulation.run_for(Duration::from_secs(2));
+}
+
+#[test]
+pub fn a_lost_block_costs_only_its_shard_and_exposes_no_older_entry() {
+    let mut simulation = start_cluster_with_shards(4);
+    let old_runs = list_runs(&simulation, "index-");
+    assert_eq!(write_and_close(&mut simulation, 0), 2);
+    wait_for_eviction(&mut simulation);
+    let mut new_run = list_runs(&simulation, "index-");
+    new_run.retain(|name| !old_runs.contains(name));
+    assert_eq!(list_runs(&simulation, "index-").len(), old_runs.len() + 2);
+    new_run.iter().for_each(|name| simulation.get_disk(A).flip_bit(name, 20));
+    restart_after_damage(&mut simulation);
+
+    let shard = simulation.get_map().get_shard(simulation.get_database_id(0));
+    // The WAL, and not the root, carries the loss through the second start.
+    for _ in 0..2 {
+        let lost_shards = list_lost_shards(&simulation);
+        assert!(lost_shards == [shard], "wrong loss: {lost_shards:?} instead of {shard}");
+        let log = simulation.get_log(A, 0).filter(|log| !log.is_empty());
+        assert!(log.is_none_or(|it| it.compute_state().commit_sequence == 2), "stale entry: {log:?}");
+        assert!((1..DATABASE_COUNT).all(|database| simulation.get_log(A, database).is_some()));
+        assert_eq!(list_runs(&simulation, "orphan-"), [""; 0]);
+        simulation.stop_node(A, Termination::PowerLoss);
+        simulation.start_node(A);
+    }
+    simulation.start_node(C);
+    simulation.wait_until_complete();
+    assert_eq!(simulation.get_log(A, 0).unwrap().compute_state().commit_sequence, 2);
+    simulation.check_recovery();
+}
+
+#[test]
+pub fn a_lost_footer_is_lost_state_in_every_shard() {
+    let mut simulation = start_cluster_with_shards(4);
+    simulation.mark_damaged(A);
+    [A, C].into_iter().for_each(|node| simulation.stop_node(node, Termination::Crash));
+    for (name, length) in simulation.get_disk(A).list_files("index-") {
+        simulation.get_disk(A).flip_bit(&name, length - 1);
+    }
+    simulation.start_node(A);
+    assert_eq!(simulation.get_status(A).unwrap().damage_count, 1);
+    assert!(simulation.get_map().iter_shards().all(|id| !simulation.get_replica(A).unwrap().is_voting(id)));
+    assert!(!list_runs(&simulation, "orphan-").is_empty());
+    simulation.start_node(C);
     simulation.check_recovery();
 }
 

@@ -35,6 +35,7 @@ use std::thread::Thread;
 use std::time::{Duration, Instant};
 
 use pagegate_controller::{Controller, ControllerOptions};
+use pagegate_engine::is_index_verification_due;
 use pagegate_protocol::admin::NodeStatus;
 use pagegate_protocol::{ClusterMap, NodeId, Request};
 use pagegate_replication::replica::ConnectionId;
@@ -203,6 +204,8 @@ impl ServerOptions {
 pub(crate) enum Exit {
     Shutdown,
     Suspension,
+    /// A part of the index is lost, which the next start repairs.
+    IndexDamage,
 }
 
 /// Binds the node's port, and that of its metrics.
@@ -313,5 +316,11 @@ pub(crate) async fn run_server(
         drop(commit_threads);
         threads::join_threads(&server, threads);
     });
-    result
+    result.or_else(|error| match is_index_verification_due(&server.directory) {
+        Ok(true) => {
+            tracing::error!(%error, "the index is damaged; starting again to repair it");
+            Ok(Exit::IndexDamage)
+        }
+        _ => Err(error),
+    })
 }

@@ -14,10 +14,10 @@ use std::sync::Arc;
 use itertools::Itertools;
 use pagegate_protocol::{ClusterMap, DatabaseId, LEAF_COUNT, Leaves, LogSummary, ShardId};
 
-use super::{Databases, SavedHead};
+use super::{Databases, IdleTotals, SavedHead};
 use crate::instrumentation::{Bug, count_branch, has_bug};
 use crate::replica::database::Database;
-use crate::replica::{ConnectionId, Log, Replica};
+use crate::replica::{ConnectionId, Log, Replica, ReplicaOutput};
 
 /// The logs that the storage engine holds on disk. A log in memory takes precedence, and an empty
 /// one is never returned. If a read fails, the driver discards all output and ends the process.
@@ -56,7 +56,7 @@ pub(super) fn get_bounds(ids: &impl RangeBounds<DatabaseId>) -> Bounds {
     (ids.start_bound().cloned(), ids.end_bound().cloned())
 }
 
-fn build_database(id: DatabaseId, log: Log) -> Database {
+pub(super) fn build_database(id: DatabaseId, log: Log) -> Database {
     let mut database = Database::new(id);
     database.log = log;
     database
@@ -68,13 +68,16 @@ impl IdleDatabases {
         Self { map, logs: None, count: 0, digests: BTreeMap::new(), borrowed: None }
     }
 
+    fn get_digests_mut(&mut self, shard: ShardId) -> &mut [u128; LEAF_COUNT] {
+        self.digests.entry(shard).or_insert_with(|| Box::new([0; LEAF_COUNT]))
+    }
+
     /// Adds `database` to the count and the digests, or with a `sign` of -1 subtracts it.
     fn update_totals(&mut self, database: &Database, sign: isize) {
         let shard = self.map.get_shard(database.id);
         let leaf = Leaves::new(&self.map.get_id_range(shard)).get_leaf(database.id);
-        let digests = self.digests.entry(shard).or_insert_with(|| Box::new([0; LEAF_COUNT]));
-        let (digest, own) =
-            (&mut digests[usize::from(leaf)], database.summarize().compute_digest());
+        let own = database.summarize().compute_digest();
+        let digest = &mut self.get_digests_mut(shard)[usize::from(leaf)];
         *digest = digest.wrapping_add(own.wrapping_mul(sign as u128));
         self.count = self.count.saturating_add_signed(sign);
     }
@@ -195,17 +198,38 @@ impl Databases {
 }
 
 impl Replica {
-    /// Follows the restoration of the logs in memory, and precedes that of the others.
-    pub fn set_idle_logs(&mut self, logs: Arc<dyn IdleLogs>) {
-        let idle = &mut self.databases.idle;
+    /// Follows the restoration of the logs in memory. `totals` are those of all other `logs`.
+    pub fn set_idle_logs(&mut self, logs: Arc<dyn IdleLogs>, totals: IdleTotals) {
+        let Databases { idle, wake_index, .. } = &mut self.databases;
         (idle.logs, idle.borrowed) = (Some(logs), Some(Box::default()));
+        idle.count = totals.count as usize;
+        for ((shard, leaf), digest) in totals.digests {
+            idle.get_digests_mut(shard)[usize::from(leaf)] = digest;
+        }
+        totals.wake_times.into_iter().for_each(|(id, time)| wake_index.set_time(id, time));
+        for shard in idle.digests.keys().copied().collect_vec() {
+            self.retire_if_foreign(*self.map.get_id_range(shard).start());
+        }
     }
 
-    /// Accounts for a log that [`IdleLogs`] has at a start, and that is not in memory.
-    pub fn restore_idle_log(&mut self, id: DatabaseId, log: Log) {
-        self.databases.wake_index.update_log(id, &log);
-        self.databases.idle.update_totals(&build_database(id, log), 1);
-        self.retire_if_foreign(id);
+    /// Precedes [`Self::start`], if [`IdleLogs`] has lost logs of the shard `id`.
+    pub fn record_lost_logs(&mut self, id: ShardId, output: &mut impl ReplicaOutput) {
+        self.update_shard(id, output, |shard, context| shard.record_loss(context.output));
+    }
+
+    /// Returns whether the count, the digests and the wake times agree with the logs on disk. It reads
+    /// them all, so only tests call it.
+    pub fn has_exact_idle_totals(&self) -> bool {
+        let (Databases { idle, wake_index, .. }, mut totals) = (&self.databases, IdleTotals::default());
+        let logs = idle.iter_logs(get_bounds(&(..)), 0);
+        logs.filter(|(id, _)| !self.is_log_resident(*id))
+            .for_each(|(id, log)| totals.add_log(&self.map, id, log, 1));
+        let digests = idle.digests.iter().flat_map(|(shard, digests)| {
+            (0..=u8::MAX).map(|leaf| (*shard, leaf)).zip(digests.iter().copied())
+        });
+        totals.count == idle.count as i64
+            && digests.filter(|(_, digest)| *digest != 0).eq(totals.digests)
+            && totals.wake_times.iter().all(|(id, time)| wake_index.find_time(*id) == *time)
     }
 
     /// Puts `log`, which [`IdleLogs`] has for `id`, into memory, unless that database is there.
@@ -221,6 +245,10 @@ impl Replica {
 
     pub fn count_resident_logs(&self) -> usize {
         self.databases.count_resident()
+    }
+
+    pub fn count_wake_times(&self) -> usize {
+        self.databases.wake_index.count_times()
     }
 
     /// Like [`Self::iter_logs`], for the logs in memory.

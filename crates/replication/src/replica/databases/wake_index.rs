@@ -42,6 +42,14 @@ impl WakeIndex {
         self.set_time(id, time);
     }
 
+    pub fn find_time(&self, id: DatabaseId) -> Option<WakeTime> {
+        self.times.get(&id).copied()
+    }
+
+    pub fn count_times(&self) -> usize {
+        self.times.len()
+    }
+
     pub fn set_time(&mut self, id: DatabaseId, time: Option<WakeTime>) {
         let old_time = match time {
             Some(time) => self.times.insert(id, time),
