@@ -86,6 +86,7 @@ impl Default for StorageOptions {
 #[serde(deny_unknown_fields)]
 struct StorageTable {
     memory_mib: Option<NonZeroU32>,
+    max_idle_databases: Option<usize>,
     checkpoint_wal_mib: Option<NonZeroU32>,
     #[serde(default, with = "humantime_serde")]
     checkpoint_interval: Option<Duration>,
@@ -162,6 +163,8 @@ impl StorageOptions {
             reserved_disk_bytes: to_bytes(table.reserved_disk_mib, defaults.reserved_disk_bytes),
             disk_operations_per_s: (table.disk_operations_per_s)
                 .unwrap_or(defaults.disk_operations_per_s),
+            max_resident_log_count: (table.max_idle_databases)
+                .unwrap_or(defaults.max_resident_log_count),
             ..defaults
         })
     }

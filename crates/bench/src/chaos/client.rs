@@ -87,21 +87,22 @@ impl Client {
         name: &str,
         request: Request,
         command: Command,
-    ) {
-        if self.binding.has_capability(capability) {
+    ) -> bool {
+        self.binding.has_capability(capability) && {
             let index = self.recorder.record_call(name, None, request);
             let result = self.run_command(command).await.and_then(|reply| match reply {
                 Reply::Names(names) if names.iter().any(|it| it == name) => Ok(Response::Done),
                 Reply::Names(_) => Err(Failure::NotFound),
                 reply => convert_reply(reply, NO_TABLES),
             });
-            self.finish_call(index, result);
+            self.finish_call(index, result)
         }
     }
 
-    pub async fn delete_database(&self, name: &str) {
+    /// Returns whether the call succeeded.
+    pub async fn delete_database(&self, name: &str) -> bool {
         let command = Command::Delete { name: name.into() };
-        self.run_host_call(Capability::Catalog, name, Request::Delete, command).await;
+        self.run_host_call(Capability::Catalog, name, Request::Delete, command).await
     }
 
     /// Prefetches in the background. The result resolves when that has ended.

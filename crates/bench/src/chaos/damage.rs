@@ -9,7 +9,7 @@ use rand::seq::IndexedRandom;
 use rand::{Rng, RngExt};
 
 /// The prefixes of the kinds of file in a data directory. The kinds are equally likely targets.
-const FILE_PREFIXES: [&str; 5] = ["wal-", "segment-", "tail-", "catalog-", "manifest-"];
+const FILE_PREFIXES: [&str; 6] = ["wal-", "segment-", "tail-", "catalog-", "manifest-", "index-"];
 
 fn list_files(directory: &Path) -> io::Result<Vec<PathBuf>> {
     // A node that was just added may not have created its directory yet.
@@ -58,9 +58,29 @@ pub(super) fn flip_bit(directory: &Path, random: &mut impl Rng) -> io::Result<Op
     let recent_count = 1 << random.random_range(0..6);
     let recent = &candidates[candidates.len().saturating_sub(recent_count)..];
     let Some((_, length, path)) = recent.choose(random) else { return Ok(None) };
-    let (offset, mut byte) = (random.random_range(0..*length), [0]);
-    let file = File::options().read(true).write(true).open(path)?;
-    file.read_exact_at(&mut byte, offset)?;
-    file.write_all_at(&[byte[0] ^ 1 << random.random_range(0..8)], offset)?;
+    let offset = random.random_range(0..*length);
+    flip_bit_at(path, offset, random)?;
     Ok(Some(format!("{path:?} at offset {offset}")))
+}
+
+fn flip_bit_at(path: &Path, offset: u64, random: &mut impl Rng) -> io::Result<()> {
+    let (file, mut byte) = (File::options().read(true).write(true).open(path)?, [0]);
+    file.read_exact_at(&mut byte, offset)?;
+    file.write_all_at(&[byte[0] ^ 1 << random.random_range(0..8)], offset)
+}
+
+/// Flips a bit in the first block of entries of each file of the index, so that both copies lose it.
+/// Returns the files, or `None` if there are none.
+pub(super) fn damage_index(directory: &Path, random: &mut impl Rng) -> io::Result<Option<String>> {
+    /// A block has at least one identifier of this length.
+    const MIN_BLOCK_BYTES: u64 = 16;
+    let mut damaged = Vec::new();
+    for path in list_files(directory)? {
+        let name = path.file_name().expect("listed in a directory").to_string_lossy();
+        if name.starts_with("index-") && path.metadata()?.len() >= MIN_BLOCK_BYTES {
+            flip_bit_at(&path, random.random_range(0..MIN_BLOCK_BYTES), random)?;
+            damaged.push(name.into_owned());
+        }
+    }
+    Ok((!damaged.is_empty()).then(|| damaged.join(", ")))
 }

@@ -85,6 +85,8 @@ pub enum Request {
     Restore {
         state: WriteId,
     },
+    /// Not a call: the database is closed or deleted, and the indexes of two nodes have it.
+    Sleep,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

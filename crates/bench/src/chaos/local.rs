@@ -15,6 +15,7 @@ use super::host_processes::HostProcesses;
 use super::nemesis::{Membership, Nemesis, SCRUB_INTERVAL};
 use super::operator::Operator;
 use super::options::LocalOptions;
+use super::sleeper::Sleeper;
 use super::{print_report, read_histories};
 use crate::system;
 
@@ -41,6 +42,7 @@ async fn run_in_directory(options: &LocalOptions, directory: &Path) -> Result<()
     let mut storage = toml::toml! {
         checkpoint_wal_mib = 4
         checkpoint_interval = "2s"
+        max_idle_databases = 0
         scrub_mib_per_s = 1024
         scrub_interval = scrub_interval
     };
@@ -70,20 +72,24 @@ async fn run_in_directory(options: &LocalOptions, directory: &Path) -> Result<()
     let drivers = (0..options.hosts).map(|_| None).chain(drivers).collect();
     let (operator_path, (stop_sender, stop)) =
         (directory.join("operator.jsonl"), watch::channel(false));
-    let operator =
-        Operator::new(cluster.get_config_path(), (&operator_path, clock_id), load.clone(), stop)?;
+    let (admin_path, sleeper_path) = (cluster.get_config_path(), directory.join("sleeper.jsonl"));
+    let sleeper =
+        Sleeper::connect(&admin_path, (&sleeper_path, clock_id), load.clone(), stop.clone()).await?;
+    let operator = Operator::new(admin_path, (&operator_path, clock_id), load.clone(), stop)?;
     let hosts = HostProcesses::start(drivers, cluster_path, directory, clock_id, load)?;
     let mut paths = hosts.list_history_paths();
-    paths.push(operator_path);
+    paths.extend([operator_path, sleeper_path]);
     let mut nemesis = Nemesis::new(cluster, hosts, membership, directory, options)?;
 
     let result = async {
-        let mut operator_task = JoinSet::new();
-        operator_task.spawn(operator.run());
+        let mut tasks = JoinSet::new();
+        tasks.spawn(operator.run());
+        tasks.spawn(sleeper.run());
         inject_faults(&mut nemesis, options.duration, &paths).await?;
         stop_sender.send_replace(true);
-        let finish = timeout(PROGRESS_TIMEOUT * 4, operator_task.join_all()).await;
-        finish.context("the operator did not finish after the faults ended")?.remove(0)?;
+        let finish = timeout(PROGRESS_TIMEOUT * 4, tasks.join_all()).await;
+        let results = finish.context("the operator did not finish after the faults ended")?;
+        results.into_iter().collect::<Result<()>>()?;
         let finish = timeout(PROGRESS_TIMEOUT * 4, nemesis.hosts.finish_hosts());
         finish.await.context("a host did not finish after the faults ended")??;
         let processes = read_histories(&paths)?;

@@ -2,7 +2,8 @@
 //! history against each [`checker::Promise`].
 //!
 //! `actor` generates the load, `client` and `handle` record it in a [`history`], and a `binding` runs it. On
-//! one machine, `local` starts the processes, `nemesis` injects the faults, and `operator` restores rooms.
+//! one machine, `local` starts the processes, `nemesis` injects the faults, `operator` restores rooms, and
+//! `sleeper` checks idle ones.
 
 mod actor;
 mod binding;
@@ -19,6 +20,7 @@ mod nemesis;
 mod operator;
 mod options;
 mod script;
+mod sleeper;
 
 use std::collections::BTreeSet;
 use std::io::Write;

@@ -1,4 +1,4 @@
-//! The same proof for the promises of read-only opens, points and restores.
+//! The same proof for the promises of read-only opens, points, restores and idle databases.
 
 use super::*;
 
@@ -43,7 +43,28 @@ fn build_correct_history() -> History {
     for label in ["other", "other read", "write 30", "write 31", "other at point"] {
         history.get_call(label).database = "other".into();
     }
+    add_idle_database(&mut history);
     history
+}
+
+/// Adds a database that sleeps with write 40, wakes, and sleeps again as a deleted one.
+fn add_idle_database(history: &mut History) {
+    let first_index = history.0.calls.len();
+    let (stale_open, not_found) =
+        (Request::Open { create: true, epoch: Some(0) }, Response::Failed(Failure::NotFound));
+    history.add_open("idle", SECOND, 0, &[]);
+    history.add_write("idle", 40, build_gated(1, &[]));
+    history.add_call("sleep", None, Request::Sleep, Response::Done);
+    history.add_call("idle export", None, Request::Export, build_exported(&[40]));
+    history.add_call("idle list", None, Request::List, Response::Done);
+    history.add_call("stale", None, stale_open, Response::Failed(Failure::StaleEpoch { current: 1 }));
+    history.add_open("wake", THIRD, 1, &[40]);
+    history.add_call("delete", None, Request::Delete, Response::Done);
+    history.add_call("second sleep", None, Request::Sleep, Response::Done);
+    history.add_call("deleted export", None, Request::Export, not_found.clone());
+    history.add_call("deleted list", None, Request::List, not_found);
+    history.add_open("second wake", FIFTH, 0, &[]);
+    history.0.calls[first_index..].iter_mut().for_each(|call| call.database = "idle".into());
 }
 
 /// Makes the creation of the point last until writes 3 and 31 have returned.
@@ -75,6 +96,14 @@ const MUTATIONS: &[Mutation] = &[
     (Promise::UndoPoint, |h| h.set_failure("undo", Failure::NotFound)),
     (Promise::Restore, |h| h.set_response("second read", build_gated(3, &[1, 3]))),
     (Promise::Restore, |h| h.set_response("second read", build_gated(3, &[]))),
+    (Promise::IdleDatabase, |h| h.set_response("idle export", build_exported(&[]))),
+    (Promise::IdleDatabase, |h| h.set_failure("idle export", Failure::NotFound)),
+    (Promise::IdleDatabase, |h| h.set_failure("idle list", Failure::NotFound)),
+    (Promise::IdleDatabase, |h| h.set_response("stale", Response::Opened { generation: FIRST, sequence: 0 })),
+    (Promise::IdleDatabase, |h| h.set_response("wake read", build_gated(1, &[]))),
+    (Promise::IdleDatabase, |h| h.set_response("deleted export", build_exported(&[40]))),
+    (Promise::IdleDatabase, |h| h.set_response("deleted list", Response::Done)),
+    (Promise::IdleDatabase, |h| h.set_response("second wake read", build_gated(0, &[40]))),
     // A restore takes effect once, even if its outcome is unknown.
     (Promise::Durability, |h| {
         h.get_call("restore").response = None;

@@ -9,6 +9,7 @@ mod burst;
 mod catalog;
 mod database;
 mod generations;
+mod idle;
 mod points;
 mod report;
 mod session;
@@ -60,6 +61,7 @@ pub fn check_history(processes: &[Process]) -> Report {
         database.check_contents(&mut report);
         generations::check_generations(database, &mut report);
         catalog::check_catalog(database, &mut report);
+        idle::check_idle_periods(database, &mut report);
     }
     processes.iter().for_each(|process| points::check_points(process, &databases, &mut report));
     report

@@ -78,6 +78,7 @@ define_promises! {
         ConsistentPoint: "It has the tickets up to one instant, and no later commit, of all databases",
         Restore: "After a restore, the next generation starts at the point's state",
         UndoPoint: "The undo point has every durable commit of the owner that the restore fenced",
+        IdleDatabase: "A database in the nodes' indexes keeps its state, its deletion and its epoch",
     }
 }
 

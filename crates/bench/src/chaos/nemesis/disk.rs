@@ -11,7 +11,7 @@ use tokio::time::{Instant, timeout_at};
 
 use super::FaultKind::{self, *};
 use super::{Nemesis, POLL_INTERVAL, Target};
-use crate::chaos::damage::{copy_directory, empty_directory, flip_bit};
+use crate::chaos::damage::{copy_directory, damage_index, empty_directory, flip_bit};
 
 const ISOLATION_TIME: Duration = Duration::from_secs(3);
 /// It leaves time for a partition between the summary of a source and its first transfer.
@@ -55,6 +55,7 @@ impl Nemesis {
             RollBackDisk => {
                 copy_directory(&copy_path, &node_directory).map(|()| Some("rolled back".into()))
             }
+            LoseIndexBlock => damage_index(&node_directory, &mut self.random),
             _ => flip_bit(&node_directory, &mut Xoshiro256PlusPlus::from_rng(&mut self.random)),
         };
         let damage = damage.with_context(|| format!("cannot damage {node_directory:?}"))?;

@@ -52,6 +52,8 @@ pub(super) enum FaultKind {
     WipeDisk,
     RollBackDisk,
     FlipBit,
+    /// Damage to the same blocks in both copies of the index.
+    LoseIndexBlock,
     /// A wipe after which hosts reach only that node and a lagging one, and it cannot catch up.
     WipeWithLostSource,
     AddNode,
@@ -67,7 +69,7 @@ pub(super) enum FaultKind {
 
 use FaultKind::*;
 
-const DISK_FAULTS: [FaultKind; 4] = [WipeDisk, RollBackDisk, FlipBit, WipeWithLostSource];
+const DISK_FAULTS: [FaultKind; 5] = [WipeDisk, RollBackDisk, FlipBit, LoseIndexBlock, WipeWithLostSource];
 const MEMBERSHIP_FAULTS: [FaultKind; 3] = [AddNode, RemoveNode, DestroyNode];
 const OTHER_FAULTS: [FaultKind; 11] = [
     KillHost,
@@ -177,7 +179,7 @@ impl Nemesis {
             self.finish_change(restarts_nodes).await?;
         }
         self.wait_for_repair().await?;
-        if disk_fault == FlipBit {
+        if matches!(disk_fault, FlipBit | LoseIndexBlock) {
             self.wait_for(DETECTION_TIME).await?;
             self.wait_for_repair().await?;
         }
@@ -260,7 +262,7 @@ impl Nemesis {
                 };
                 return self.send_fault(kind, selection, fault).await;
             }
-            WipeDisk | RollBackDisk | FlipBit | DestroyNode => {
+            WipeDisk | RollBackDisk | FlipBit | LoseIndexBlock | DestroyNode => {
                 return self.damage_disk(kind, node).await;
             }
             WipeWithLostSource => return self.wipe_with_lost_source(node).await,
