@@ -44,8 +44,9 @@ pub fn inspect_directory(
                     let mut store = OpenStore::new(directory, root, root_files, catalog?)?;
                     let replayed = replay_store(directory, &mut store, BTreeSet::new(), 0)?;
                     let root = &store.committer.root;
-                    let has_lost_state =
-                        |id| root.has_lost_every_shard() || root.iter_lost_shards().any(|it| it == id);
+                    let has_lost_state = |id| {
+                        root.has_lost_every_shard() || root.iter_lost_shards().any(|it| it == id)
+                    };
                     let state = replayed.map(|it| describe_replica(&it.replica, has_lost_state));
                     state.filter(|_| store.inventory.index.get_failure().is_none())
                 }

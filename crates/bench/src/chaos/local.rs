@@ -74,7 +74,8 @@ async fn run_in_directory(options: &LocalOptions, directory: &Path) -> Result<()
         (directory.join("operator.jsonl"), watch::channel(false));
     let (admin_path, sleeper_path) = (cluster.get_config_path(), directory.join("sleeper.jsonl"));
     let sleeper =
-        Sleeper::connect(&admin_path, (&sleeper_path, clock_id), load.clone(), stop.clone()).await?;
+        Sleeper::connect(&admin_path, (&sleeper_path, clock_id), load.clone(), stop.clone())
+            .await?;
     let operator = Operator::new(admin_path, (&operator_path, clock_id), load.clone(), stop)?;
     let hosts = HostProcesses::start(drivers, cluster_path, directory, clock_id, load)?;
     let mut paths = hosts.list_history_paths();

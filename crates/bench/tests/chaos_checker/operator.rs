@@ -57,7 +57,12 @@ fn add_idle_database(history: &mut History) {
     history.add_call("sleep", None, Request::Sleep, Response::Done);
     history.add_call("idle export", None, Request::Export, build_exported(&[40]));
     history.add_call("idle list", None, Request::List, Response::Done);
-    history.add_call("stale", None, stale_open, Response::Failed(Failure::StaleEpoch { current: 1 }));
+    history.add_call(
+        "stale",
+        None,
+        stale_open,
+        Response::Failed(Failure::StaleEpoch { current: 1 }),
+    );
     history.add_open("wake", THIRD, 1, &[40]);
     history.add_call("delete", None, Request::Delete, Response::Done);
     history.add_call("second sleep", None, Request::Sleep, Response::Done);

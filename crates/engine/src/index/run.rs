@@ -86,11 +86,15 @@ impl Filter {
     }
 
     pub fn insert(&mut self, id: DatabaseId) {
-        Self::list_bits(id).into_iter().for_each(|(index, mask)| self.0.as_flattened_mut()[index] |= mask);
+        Self::list_bits(id)
+            .into_iter()
+            .for_each(|(index, mask)| self.0.as_flattened_mut()[index] |= mask);
     }
 
     pub fn may_contain(&self, id: DatabaseId) -> bool {
-        Self::list_bits(id).into_iter().all(|(index, mask)| self.0.as_flattened()[index] & mask != 0)
+        Self::list_bits(id)
+            .into_iter()
+            .all(|(index, mask)| self.0.as_flattened()[index] & mask != 0)
     }
 }
 

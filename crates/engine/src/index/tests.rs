@@ -27,10 +27,18 @@ struct Fixture {
 /// Gives `entry` a layer in the segment `number`, and possibly a wake time.
 fn add_page(entry: &mut Entry, number: u64, random: &mut StdRng) {
     let start = RecordKind::new_start(entry.base.name.clone().unwrap(), true);
-    let time = random.random_bool(0.5).then(|| WakeTime::from_unix_ms(random.random_range(0..1000)));
+    let time =
+        random.random_bool(0.5).then(|| WakeTime::from_unix_ms(random.random_range(0..1000)));
     for kind in [start, RecordKind::WakeBatch(time)] {
         let previous = entry.base.head.position;
-        entry.base.apply(&Record::seal(entry.promised, previous, kind, 1, 4096, Default::default()));
+        entry.base.apply(&Record::seal(
+            entry.promised,
+            previous,
+            kind,
+            1,
+            4096,
+            Default::default(),
+        ));
     }
     let file = FileId { kind: FileKind::Segment, number };
     let extent = Extent { file, offset: 0, length: random.random_range(1..5000), checksum: 0 };

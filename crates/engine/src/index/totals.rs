@@ -29,7 +29,9 @@ impl Totals {
     pub fn add_entry(&mut self, map: &ClusterMap, id: DatabaseId, entry: &Entry, sign: i64) {
         if !entry.is_empty() {
             self.logs.add_log(map, id, entry.restore_log(Vec::new()), sign);
-            entry.iter_extents().for_each(|it| self.add_file_bytes(it.file, sign * it.length as i64));
+            entry
+                .iter_extents()
+                .for_each(|it| self.add_file_bytes(it.file, sign * it.length as i64));
         }
     }
 
@@ -42,7 +44,9 @@ impl Totals {
     /// See [`IdleTotals::normalize`].
     pub fn normalize(&mut self, map: &ClusterMap) -> bool {
         let is_in_range = |(file, bytes): (&FileId, &i64)| {
-            file.kind == FileKind::Segment && file.number <= MAX_COUNTER && (1..1 << 40).contains(bytes)
+            file.kind == FileKind::Segment
+                && file.number <= MAX_COUNTER
+                && (1..1 << 40).contains(bytes)
         };
         self.logs.normalize(map) && self.file_bytes.iter().all(is_in_range)
     }

@@ -156,7 +156,10 @@ pub fn a_lost_block_costs_only_its_shard_and_exposes_no_older_entry() {
         let lost_shards = list_lost_shards(&simulation);
         assert!(lost_shards == [shard], "wrong loss: {lost_shards:?} instead of {shard}");
         let log = simulation.get_log(A, 0).filter(|log| !log.is_empty());
-        assert!(log.is_none_or(|it| it.compute_state().commit_sequence == 2), "stale entry: {log:?}");
+        assert!(
+            log.is_none_or(|it| it.compute_state().commit_sequence == 2),
+            "stale entry: {log:?}"
+        );
         assert!((1..DATABASE_COUNT).all(|database| simulation.get_log(A, database).is_some()));
         assert_eq!(list_runs(&simulation, "orphan-"), [""; 0]);
         simulation.stop_node(A, Termination::PowerLoss);
@@ -178,7 +181,12 @@ pub fn a_lost_footer_is_lost_state_in_every_shard() {
     }
     simulation.start_node(A);
     assert_eq!(simulation.get_status(A).unwrap().damage_count, 1);
-    assert!(simulation.get_map().iter_shards().all(|id| !simulation.get_replica(A).unwrap().is_voting(id)));
+    assert!(
+        simulation
+            .get_map()
+            .iter_shards()
+            .all(|id| !simulation.get_replica(A).unwrap().is_voting(id))
+    );
     assert!(!list_runs(&simulation, "orphan-").is_empty());
     simulation.start_node(C);
     simulation.check_recovery();

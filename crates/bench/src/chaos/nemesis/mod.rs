@@ -69,7 +69,8 @@ pub(super) enum FaultKind {
 
 use FaultKind::*;
 
-const DISK_FAULTS: [FaultKind; 5] = [WipeDisk, RollBackDisk, FlipBit, LoseIndexBlock, WipeWithLostSource];
+const DISK_FAULTS: [FaultKind; 5] =
+    [WipeDisk, RollBackDisk, FlipBit, LoseIndexBlock, WipeWithLostSource];
 const MEMBERSHIP_FAULTS: [FaultKind; 3] = [AddNode, RemoveNode, DestroyNode];
 const OTHER_FAULTS: [FaultKind; 11] = [
     KillHost,

@@ -220,7 +220,8 @@ impl Replica {
     /// Returns whether the count, the digests and the wake times agree with the logs on disk. It reads
     /// them all, so only tests call it.
     pub fn has_exact_idle_totals(&self) -> bool {
-        let (Databases { idle, wake_index, .. }, mut totals) = (&self.databases, IdleTotals::default());
+        let (Databases { idle, wake_index, .. }, mut totals) =
+            (&self.databases, IdleTotals::default());
         let logs = idle.iter_logs(get_bounds(&(..)), 0);
         logs.filter(|(id, _)| !self.is_log_resident(*id))
             .for_each(|(id, log)| totals.add_log(&self.map, id, log, 1));

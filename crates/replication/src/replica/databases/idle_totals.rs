@@ -51,6 +51,7 @@ impl IdleTotals {
     /// in the shards of `map`.
     pub fn normalize(&mut self, map: &ClusterMap) -> bool {
         self.wake_times.retain(|_, time| time.is_some());
-        self.count >= 0 && self.digests.keys().all(|(shard, _)| (shard.0 as usize) < map.shards.len())
+        self.count >= 0
+            && self.digests.keys().all(|(shard, _)| (shard.0 as usize) < map.shards.len())
     }
 }
