@@ -85,7 +85,7 @@ I infer a checkpoint of the slow node.
 | 160 imports on nodes with 5% of a core | None failed, with 1.23 times the data. |
 | A member with 4% of a core lags for 75 s, and then a zone fails | The longest ticket took 4.0 s in one run and 0.6 s in another; the goal is 2 s. The member had kept 26 and 13 of its 128 shards. |
 
-**Merging hides a marginal member.** It catches up more cheaply than it could take each commit, so the planner stops relieving it at a load that a quorum cannot always put on it. That explanation is inferred.
+**Merging hides a marginal member.** It catches up more cheaply than it could take each commit, so the planner stops relieving it at a load that a quorum cannot always put on it. The simulator confirmed that, and [two worse causes](slow-members.md).
 Neither staging nor the digests has a timing of its own.
 
 ## The next limit

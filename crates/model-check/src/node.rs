@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use pagegate_protocol::{
-    ClusterMap, Head, Incarnations, NodeId, RecordKind, Reply, Request, Role, patch,
+    ClusterMap, Head, Incarnations, MemberState, NodeId, RecordKind, Reply, Request, Role, patch,
 };
 use pagegate_replication::instrumentation::count_branch;
 use pagegate_replication::replica::{
@@ -37,6 +37,8 @@ pub struct Node {
     start_count: u64,
     /// Whether the disk was rolled back and the node has not been able to vote since.
     pub is_damaged: bool,
+    /// Whether a learner has been copying since such a rollback. Its log votes a tick before that ends.
+    has_damaged_record: bool,
     /// The log that the replica would report to an open, or `None` while it does not vote.
     pub vote: Option<(Head, History)>,
     /// With a copied node, the incarnations in that vote. They decide which process counts.
@@ -133,6 +135,7 @@ impl Node {
             now: Duration::ZERO,
             start_count: 0,
             is_damaged: false,
+            has_damaged_record: false,
             vote: None,
             incarnations: None,
             config_epoch: 1,
@@ -203,8 +206,13 @@ impl Node {
             self.replica.mark_dirty(context.database, 0);
         }
         self.verify_logs(context, effects);
-        let may_lose_state =
-            had_lost_state || self.is_damaged || context.scenario.copied_node.is_some();
+        let may_lose_state = had_lost_state
+            || self.is_damaged
+            || self.has_damaged_record
+            || context.scenario.copied_node.is_some();
+        let is_learning =
+            self.disk.record.as_ref().is_some_and(|it| it.state == MemberState::Learning);
+        self.has_damaged_record = is_learning && (self.is_damaged || self.has_damaged_record);
         if self.has_lost_state() && !may_lose_state {
             let description = format!("node {address} has {:?}", self.disk.record);
             effects.report_violation(SafetyProperty::IntactDiskStaysIntact, description);

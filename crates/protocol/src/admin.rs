@@ -234,6 +234,10 @@ pub struct NodeStatus {
     pub silent_peers: Vec<(NodeId, Duration)>,
     /// The nodes from which a host has recently received no acknowledgement, as it told this node.
     pub nodes_silent_for_hosts: Vec<NodeId>,
+    /// The members that answer this node's comparisons of logs much later than another member does.
+    pub slow_peers: Vec<NodeId>,
+    /// The lagging databases that are being imported or filled, in the shards of which it is a member.
+    pub loading_database_count: u32,
     pub free_disk_bytes: u64,
     /// The size of the layers and tails that the catalog refers to.
     pub stored_bytes: u64,

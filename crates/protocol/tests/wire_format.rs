@@ -216,6 +216,8 @@ fn build_status() -> NodeStatus {
         is_refusing_writes: true,
         silent_peers: vec![(NodeId(20), Duration::from_secs(21))],
         nodes_silent_for_hosts: vec![NodeId(22)],
+        slow_peers: vec![NodeId(59)],
+        loading_database_count: 60,
         wal_wait: Duration::from_millis(1019),
         map_version: 3,
         shard_count: 4,

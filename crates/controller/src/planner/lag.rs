@@ -1,7 +1,9 @@
-//! Finds the members that stay behind their peers, from the remaining work that they report.
+//! Finds the members that do not take commits as they arrive: from the remaining work that they
+//! report, and from their peers' reports of late replies.
 //!
-//! Such a member answers every poll, but a quorum that needs it would wait for its copies. A node
-//! that catches up on a large backlog differs from it in that its remaining work falls.
+//! Such a member answers every poll, but a quorum that needs it would wait. A node that catches up on
+//! a large backlog differs from it in that its remaining work falls. Imports take whatever a quorum
+//! gives, so the slowest member is always behind in those, and they count only if that lasts.
 //!
 //! Once it keeps up with fewer shards, it gets the others back in steps. After each further
 //! lag it waits longer before the step to the load at which it lagged, so it settles near its capacity.
@@ -26,6 +28,10 @@ const MAX_RETURN_FACTOR: u32 = 120;
 /// If more than one in this many nodes of a zone or of the cluster is slow, the load is the cause.
 /// So relief adds at most a third to the load of the others.
 const SLOW_NODE_DIVISOR: usize = 4;
+/// A member that is behind mostly in databases that are being loaded gets this many timeouts.
+const LOAD_TIMEOUT_FACTOR: u32 = 20;
+/// One peer's report may be due to the link between the two.
+const MIN_REPORTER_COUNT: usize = 2;
 
 /// The work of one database, which exceeds the bytes of all copies in progress.
 const DATABASE_WORK: u64 = 1 << 32;
@@ -43,10 +49,40 @@ pub(super) fn find_remaining_work(status: &NodeStatus, shard: ShardId) -> Option
     Some((database_count * DATABASE_WORK).saturating_sub(received_bytes.min(DATABASE_WORK - 1)))
 }
 
+/// What one poll shows of a node, in the shards of which it is a member.
+#[derive(Clone, Copy, Debug)]
+struct Sample {
+    work: u64,
+    is_loading: bool,
+    is_slow_for_peers: bool,
+}
+
+impl Sample {
+    fn new(map: &ClusterMap, (id, status): (NodeId, &NodeStatus), reporter_count: usize) -> Self {
+        let conditions = status.incomplete_shards.iter();
+        let conditions = conditions.filter(|(shard, _)| map.get_members(*shard).contains(&id));
+        let work = conditions.clone().filter_map(|(shard, _)| find_remaining_work(status, *shard));
+        let work = work.fold(0, u64::saturating_add);
+        Self {
+            work,
+            is_loading: 2 * u64::from(status.loading_database_count) > work.div_ceil(DATABASE_WORK),
+            // A member that does not vote yet answers no comparison.
+            is_slow_for_peers: reporter_count >= MIN_REPORTER_COUNT
+                && conditions.clone().all(|(_, condition)| condition.is_voting()),
+        }
+    }
+
+    fn is_behind(self) -> bool {
+        self.work > 0 || self.is_slow_for_peers
+    }
+}
+
 #[derive(Clone, Copy, Debug, Default)]
 struct Interval {
     duration: Duration,
+    /// Both omit the time in which a load explains the lag.
     time_behind: Duration,
+    time_slow_for_peers: Duration,
     max_remaining_work: u64,
     /// The sum of the increases of the remaining work from one report to the next.
     added_work: u64,
@@ -59,27 +95,37 @@ struct Episode {
     interval: Interval,
     last_work: Option<u64>,
     time_behind: Duration,
+    /// The part of `time_behind` that a load explains.
+    time_loading: Duration,
     time_since_behind: Duration,
+    is_slow_for_peers: bool,
     is_lagging: bool,
     /// The node's replicas at the start.
     replica_count: u32,
 }
 
 impl Episode {
-    fn record_work(&mut self, work: u64, elapsed: Duration, interval_duration: Duration) {
+    fn record_sample(&mut self, sample: Sample, elapsed: Duration, timeout: Duration) {
+        let work = sample.work;
+        self.is_slow_for_peers = sample.is_slow_for_peers;
         self.interval.duration += elapsed;
         self.interval.max_remaining_work = work.max(self.interval.max_remaining_work);
         self.interval.added_work += work.saturating_sub(self.last_work.unwrap_or(work));
         self.last_work = Some(work);
-        match work {
-            0 => self.time_since_behind += elapsed,
-            _ => {
+        if sample.is_behind() {
+            self.time_behind += elapsed;
+            self.time_since_behind = Duration::ZERO;
+            if sample.is_loading && self.time_loading < timeout.saturating_mul(LOAD_TIMEOUT_FACTOR)
+            {
+                self.time_loading += elapsed;
+            } else {
                 self.interval.time_behind += elapsed;
-                self.time_behind += elapsed;
-                self.time_since_behind = Duration::ZERO;
+                self.interval.time_slow_for_peers += elapsed * u32::from(sample.is_slow_for_peers);
             }
+        } else {
+            self.time_since_behind += elapsed;
         }
-        if self.interval.duration < interval_duration {
+        if self.interval.duration < timeout / INTERVAL_COUNT as u32 {
             return;
         }
         self.completed_intervals.push_back(std::mem::take(&mut self.interval));
@@ -87,10 +133,13 @@ impl Episode {
             let intervals = &*self.completed_intervals.make_contiguous();
             let find_max = |part: &[Interval]| part.iter().map(|it| it.max_remaining_work).max();
             let (earlier, recent) = intervals.split_at(INTERVAL_COUNT - RECENT_INTERVAL_COUNT);
-            let time_behind: Duration = intervals.iter().map(|it| it.time_behind).sum();
+            let sum_times = |get: fn(&Interval) -> Duration| intervals.iter().map(get).sum();
+            let half_duration: Duration = sum_times(|it| it.duration / 2);
             let added_work: u64 = recent.iter().map(|it| it.added_work).sum();
-            self.is_lagging |= find_max(recent).map(|work| work + added_work) >= find_max(earlier)
-                && 2 * time_behind > intervals.iter().map(|it| it.duration).sum::<Duration>();
+            let has_gained = find_max(recent).map(|work| work + added_work) < find_max(earlier);
+            // A slow node also learns of its work slowly, so its reports can fall while it loses.
+            self.is_lagging |= !has_gained && sum_times(|it| it.time_behind) > half_duration
+                || sum_times(|it| it.time_slow_for_peers) > half_duration;
             self.completed_intervals.pop_front();
         }
     }
@@ -108,6 +157,9 @@ struct LoadLimit {
     step_count: u32,
     /// The time since the last step, without that in which the node was behind.
     elapsed: Duration,
+    /// Whether a step has followed the last relief. Until then, a further lag continues that relief:
+    /// merged copies end a backlog even at a load whose commits the node cannot take one by one.
+    has_stepped: bool,
     process_nonce: u64,
 }
 
@@ -122,6 +174,7 @@ impl LoadLimit {
         let is_critical = (self.replica_count + 1..=next_count).contains(&self.lagged_count);
         if self.is_lowered() && self.elapsed >= if is_critical { self.backoff } else { timeout } {
             (self.replica_count, self.elapsed) = (next_count, Duration::ZERO);
+            self.has_stepped = true;
             if is_critical {
                 self.step_count = count_step(next_count, self.full_count);
             }
@@ -160,19 +213,24 @@ impl LagDetector {
         elapsed: Duration,
     ) {
         self.raise_load_limits(statuses, elapsed);
+        let mut reporter_counts = BTreeMap::<NodeId, usize>::new();
+        for id in statuses.values().flat_map(|status| &status.slow_peers) {
+            *reporter_counts.entry(*id).or_default() += 1;
+        }
         for (id, status) in statuses {
-            let shards = status.incomplete_shards.iter().map(|(shard, _)| *shard);
-            let own_shards = shards.filter(|shard| map.get_members(*shard).contains(id));
-            let work = own_shards
-                .filter_map(|shard| find_remaining_work(status, shard))
-                .fold(0, u64::saturating_add);
-            if work == 0 && !self.episodes.contains_key(id) {
+            let sample =
+                Sample::new(map, (*id, status), reporter_counts.get(id).copied().unwrap_or(0));
+            if !sample.is_behind() && !self.episodes.contains_key(id) {
                 continue;
             }
             let start_episode =
                 || Episode { replica_count: count_replicas(map, *id), ..Episode::default() };
             let episode = self.episodes.entry(*id).or_insert_with(start_episode);
-            episode.record_work(work, elapsed, self.timeout / INTERVAL_COUNT as u32);
+            episode.record_sample(sample, elapsed, self.timeout);
+            if let Some(limit) = self.load_limits.get(id).filter(|limit| limit.is_lowered()) {
+                let tolerance = self.timeout / INTERVAL_COUNT as u32 * u32::from(limit.has_stepped);
+                episode.is_lagging |= episode.time_behind - episode.time_loading > tolerance;
+            }
             if episode.time_since_behind >= LAG_DETECTION_TIME
                 && let Some(episode) = self.episodes.remove(id).filter(|it| it.is_lagging)
             {
@@ -191,19 +249,27 @@ impl LagDetector {
         process_nonce: u64,
     ) {
         let previous = self.load_limits.get(&id);
-        let backoff = previous.map(|it| it.backoff.saturating_mul(RETURN_BACKOFF_FACTOR));
+        let has_moved = replica_count < lagged_count;
+        let (lagged_count, backoff) = match previous {
+            Some(it) if it.has_stepped => {
+                (lagged_count, it.backoff.saturating_mul(RETURN_BACKOFF_FACTOR))
+            }
+            Some(it) => (it.lagged_count, it.backoff),
+            None => (lagged_count, self.timeout),
+        };
         let max_interval = self.timeout.saturating_mul(MAX_RETURN_FACTOR);
         let limit = LoadLimit {
             replica_count,
             full_count: previous.map_or(0, |it| it.full_count).max(lagged_count),
             lagged_count,
-            backoff: backoff.unwrap_or(self.timeout).min(max_interval),
+            backoff: backoff.min(max_interval),
             step_count: count_step(replica_count, lagged_count),
             elapsed: Duration::ZERO,
+            has_stepped: false,
             process_nonce,
         };
         // A lag that has ended without a move says nothing about the load.
-        if replica_count < lagged_count {
+        if has_moved {
             self.load_limits.insert(id, limit);
         }
     }
@@ -247,6 +313,11 @@ impl LagDetector {
     /// Returns whether node `id` is neither slow nor behind in a shard of its own.
     pub fn is_keeping_up(&self, id: NodeId) -> bool {
         !self.is_slow(id) && self.episodes.get(&id).is_none_or(|it| !it.time_since_behind.is_zero())
+    }
+
+    /// Returns whether the peers of node `id` find it slow, which concerns all of its shards.
+    pub fn is_slow_for_peers(&self, id: NodeId) -> bool {
+        self.episodes.get(&id).is_some_and(|episode| episode.is_slow_for_peers)
     }
 
     /// Returns whether node `id` has not gained for the timeout, and has yet to keep up since.

@@ -133,6 +133,7 @@ impl Context<'_> {
         let is_leaving_behind = || {
             let status = self.observations.get_status(leaving);
             status.and_then(|status| find_remaining_work(status, shard)) > Some(0)
+                || lag.is_slow_for_peers(leaving)
         };
         self.has_sources(shard, leaving)
             && match reason {

@@ -3,7 +3,7 @@
 use pagegate_controller::planner::{BlockReason, Health};
 use pagegate_protocol::{NodeId, ShardId};
 
-use crate::fleet::{Fleet, build_node};
+use crate::fleet::{EditStatus, Fleet, build_node};
 
 const SLOW_ID: NodeId = NodeId(3);
 
@@ -52,6 +52,43 @@ fn overload_of_one_zone_moves_nothing() {
         run_with_capacity(&mut fleet, &slow_ids, 0, 300);
         assert!(fleet.copies.is_empty(), "{slow_count} slow nodes: {:?}", fleet.copies);
     }
+}
+
+#[test]
+fn member_that_is_behind_in_imports_is_relieved_only_after_ten_minutes() {
+    let mut fleet = Fleet::new(4, 3, 64, 1);
+    fleet.edit_status = |_, it| it.loading_database_count = 6 * it.incomplete_shards.len() as u32;
+    run_with_capacity(&mut fleet, &[SLOW_ID], 20, 600);
+    assert!(fleet.copies.is_empty());
+    run_with_capacity(&mut fleet, &[SLOW_ID], 20, 40);
+    assert!(fleet.get_load(SLOW_ID) <= 20);
+}
+
+#[test]
+fn member_that_reports_no_lag_is_relieved_if_two_peers_find_it_slow() {
+    let edits: [(EditStatus, bool); 2] = [
+        (|id, it| it.slow_peers.extend((id.0 == 1).then_some(SLOW_ID)), false),
+        (|id, it| it.slow_peers.extend([1, 2].contains(&id.0).then_some(SLOW_ID)), true),
+    ];
+    for (edit_status, is_relieved) in edits {
+        let mut fleet = Fleet::new(4, 3, 64, 1);
+        fleet.edit_status = edit_status;
+        fleet.run_seconds(40);
+        assert_eq!(fleet.get_load(SLOW_ID) < 32, is_relieved);
+    }
+}
+
+/// Merged copies end its backlog at a load whose commits then queue again.
+#[test]
+fn relief_continues_at_once_if_the_member_falls_behind_again() {
+    let mut fleet = Fleet::new(4, 3, 64, 1);
+    run_with_capacity(&mut fleet, &[SLOW_ID], 20, 55);
+    assert_eq!(fleet.planner.observations.get_health(SLOW_ID), Health::Up);
+    assert!(fleet.get_load(SLOW_ID) > 12);
+    run_with_capacity(&mut fleet, &[SLOW_ID], 12, 12);
+    assert!(fleet.get_load(SLOW_ID) <= 12);
+    run_with_capacity(&mut fleet, &[SLOW_ID], 64, 150);
+    assert_eq!(fleet.get_load(SLOW_ID), 32);
 }
 
 #[test]

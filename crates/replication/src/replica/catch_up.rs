@@ -41,6 +41,8 @@ const MAX_BUFFERED_RECORDS: usize = 1024;
 const INITIAL_COPY_BYTES: u64 = 16 << 10;
 /// The least time for which a log that lags behind a peer waits for each of the host's records.
 const LAG_GRACE_PERIOD: Duration = Duration::from_secs(1);
+/// A log that has not reached a peer's head after this time is reported as lagging.
+const LAG_REPORT_DELAY: Duration = Duration::from_millis(500);
 
 /// What the next copy of a log waits for.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -90,7 +92,7 @@ pub(super) struct CatchUp {
     pub is_awaited: bool,
     /// Whether the log was empty at a request, so that all its copies together are a full one.
     pub was_empty: bool,
-    /// Whether only a comparison found the lag, less than `LAG_GRACE_PERIOD` ago.
+    /// Whether only a comparison found the lag, less than `LAG_REPORT_DELAY` ago.
     pub is_unconfirmed: bool,
     /// If only comparisons found the lag, the time since which the host's next record is awaited.
     /// A copy of records that are queued on a slow link would slow that link further.
@@ -221,7 +223,7 @@ impl Copies {
         now: Duration,
     ) -> &'a mut CatchUp {
         let is_new = database.catch_up.is_none();
-        let catch_up = self.raise_target(database, target, now + LAG_GRACE_PERIOD);
+        let catch_up = self.raise_target(database, target, now + LAG_REPORT_DELAY);
         if is_new {
             (catch_up.is_unconfirmed, catch_up.awaited_since) = (true, Some(now));
         }

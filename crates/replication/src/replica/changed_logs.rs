@@ -6,6 +6,9 @@
 //!
 //! A request leaves only after its sender's fsync, and a reply only after the peer's. So both are
 //! votes, as of the time at which they were built.
+//!
+//! The replies also show which peers are slow. A node that reads all of its input late cannot tell: a
+//! peer's head reaches it no earlier than the host's records do.
 
 use std::collections::BTreeMap;
 use std::ops::{Bound, RangeInclusive};
@@ -26,6 +29,10 @@ use crate::quorum::find_durable_head;
 const PASS_INTERVAL: Duration = Duration::from_secs(5);
 /// How long a pass waits for a peer before it sends its next page.
 const PAGE_TIMEOUT: Duration = Duration::from_secs(1);
+/// How long a page whose pass has moved on still awaits its replies.
+const OVERDUE_PAGE_TIMEOUT: Duration = Duration::from_secs(60);
+/// A peer is slow if it answers a page this much later than another peer.
+const SLOW_PEER_DELAY: Duration = Duration::from_millis(500);
 // The rest of that time covers the delay before a replica reports a lag that a pass has found.
 const _: () = assert!(PASS_INTERVAL.as_secs() + 3 <= LAG_DETECTION_TIME.as_secs());
 
@@ -46,6 +53,15 @@ struct Page {
     logs: Vec<LogSummary>,
     votes: Votes<Vec<Option<LogSummary>>>,
     awaited_mask: u8,
+    send_time: Duration,
+    first_reply_time: Option<Duration>,
+}
+
+impl Page {
+    /// Returns whether a peer that has not answered by `now` is slow.
+    fn is_late(&self, now: Duration) -> bool {
+        self.first_reply_time.is_some_and(|time| now >= time + SLOW_PEER_DELAY)
+    }
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
@@ -53,6 +69,8 @@ struct Pass {
     /// The last log of the page in flight, unless that is the last page.
     cursor: Option<DatabaseId>,
     page: Option<Box<Page>>,
+    /// The oldest earlier page that awaits a reply. Replies to the pages in between decide no tail.
+    overdue_page: Option<Box<Page>>,
     next_page: Duration,
 }
 
@@ -62,9 +80,24 @@ pub(super) struct ChangedLogs {
     logs: BTreeMap<DatabaseId, Agreement>,
     /// The shards that vote, from their first pass on.
     passes: BTreeMap<ShardId, Pass>,
+    /// The members that were last found slow, with that time.
+    slow_peers: BTreeMap<NodeId, Duration>,
 }
 
 impl ChangedLogs {
+    pub fn is_slow_peer(&self, peer: NodeId) -> bool {
+        self.slow_peers.contains_key(&peer)
+    }
+
+    fn update_slow_peers(&mut self, now: Duration) {
+        for page in self.passes.values().filter_map(|pass| pass.page.as_ref()) {
+            let members = page.config.members.into_iter().enumerate();
+            let awaited = members.filter(|(slot, _)| page.awaited_mask & 1 << slot != 0);
+            self.slow_peers.extend(awaited.filter(|_| page.is_late(now)).map(|it| (it.1, now)));
+        }
+        self.slow_peers.retain(|_, time| now < *time + PASS_INTERVAL + PAGE_TIMEOUT);
+    }
+
     pub fn iter_ids(&self, ids: RangeInclusive<DatabaseId>) -> impl Iterator<Item = &DatabaseId> {
         self.logs.range(ids).map(|(id, _)| id)
     }
@@ -90,11 +123,17 @@ impl Agreement {
 }
 
 impl Replica {
+    /// See `NodeStatus::slow_peers`.
+    pub fn list_slow_peers(&self) -> Vec<NodeId> {
+        self.changed_logs.slow_peers.keys().copied().collect()
+    }
+
     /// Starts the passes that are due, and continues those whose page has timed out.
     pub(super) fn tick_changed_logs(&mut self, now: Duration, output: &mut impl ReplicaOutput) {
         let is_voting =
             |id: &ShardId| self.shards.get(id).is_some_and(|it| it.get_vote().is_some());
         self.changed_logs.passes.retain(|id, _| is_voting(id));
+        self.changed_logs.update_slow_peers(now);
         let is_due = |id: &ShardId| {
             // The offset keeps the shards' passes from coinciding.
             let first_pass = PASS_INTERVAL - PASS_INTERVAL / 64 * (id.0 % 48);
@@ -108,7 +147,7 @@ impl Replica {
 
     /// Sends the next changed logs of shard `id` to the connected peers that may lack them.
     fn send_page(&mut self, id: ShardId, now: Duration, output: &mut impl ReplicaOutput) {
-        let ChangedLogs { logs: changed, passes } = &mut self.changed_logs;
+        let ChangedLogs { logs: changed, passes, .. } = &mut self.changed_logs;
         let (shard, Some(pass)) = (&self.shards[&id], passes.get_mut(&id)) else { return };
         let Some(incarnations) = shard.get_vote() else { return };
         let config = shard.record.config;
@@ -141,7 +180,10 @@ impl Replica {
         for database_id in agreed_ids {
             changed.remove(&database_id);
         }
-        pass.page = None;
+        let is_awaited =
+            |page: &Page| page.config == config && now < page.send_time + OVERDUE_PAGE_TIMEOUT;
+        let earlier_pages = [pass.overdue_page.take(), pass.page.take()];
+        pass.overdue_page = earlier_pages.into_iter().flatten().find(|page| is_awaited(page));
         pass.next_page = match pass.cursor {
             Some(_) if logs.is_empty() => now,
             Some(_) => now + PAGE_TIMEOUT,
@@ -158,8 +200,9 @@ impl Replica {
         }
         let mut votes = Votes::new(&config);
         votes.insert(shard.get_own_slot(), logs.iter().copied().map(Some).collect(), incarnations);
-        let awaited_mask = connected_mask;
-        pass.page = Some(Box::new(Page { token, config, logs, votes, awaited_mask }));
+        let (awaited_mask, send_time, first_reply_time) = (connected_mask, now, None);
+        let page = Page { token, config, logs, votes, awaited_mask, send_time, first_reply_time };
+        pass.page = Some(Box::new(page));
     }
 
     /// Answers a `Compare` of `node`, if this member votes in its epoch.
@@ -196,43 +239,65 @@ impl Replica {
         now: Duration,
         output: &mut impl ReplicaOutput,
     ) {
-        let config = self.shards.get(&shard).map(|shard| shard.record.config);
+        let Some(config) = self.shards.get(&shard).map(|shard| shard.record.config) else { return };
+        let (Some(pass), Some(slot)) =
+            (self.changed_logs.passes.get_mut(&shard), config.find_slot(node))
+        else {
+            return;
+        };
+        // The next pass repeats what a node with a full WAL cannot write.
+        if output.is_overloaded()
+            || incarnations.config_epoch != config.epoch
+            || !(self.start_token >> 1..=self.last_token).contains(&token)
+            || logs.iter().flatten().any(|log| self.map.get_shard(log.database) != shard)
+        {
+            return;
+        }
         let is_answered = |page: &mut Box<Page>| {
             let is_same = |(own, peer): (&LogSummary, &Option<LogSummary>)| {
                 peer.is_none_or(|peer| peer.database == own.database)
             };
-            (page.token, Some(page.config), page.logs.len()) == (token, config, logs.len())
+            (page.token, page.config, page.logs.len()) == (token, config, logs.len())
                 && page.logs.iter().zip(&logs).all(is_same)
         };
-        let Some(pass) = self.changed_logs.passes.get_mut(&shard) else { return };
-        let Some(slot) = config.and_then(|config| config.find_slot(node)) else { return };
-        // The next pass repeats what a node with a full WAL cannot write.
-        let Some(mut page) = pass.page.take_if(|page| is_answered(page) && !output.is_overloaded())
-        else {
-            return;
-        };
-        page.votes.insert(slot, logs.clone(), incarnations);
-        page.awaited_mask &= !(1 << slot);
+        let page = pass.page.take_if(is_answered);
+        let is_current = page.is_some();
+        let mut page = page.or_else(|| pass.overdue_page.take_if(is_answered));
+        if let Some(page) = &mut page {
+            page.votes.insert(slot, logs.clone(), incarnations);
+            page.awaited_mask &= !(1 << slot);
+            if is_current && !page.is_late(now) {
+                self.changed_logs.slow_peers.remove(&node);
+            }
+            page.first_reply_time.get_or_insert(now);
+        }
+        if !is_current {
+            count_branch("comparison: late reply used");
+        }
         for (index, peer) in logs.iter().enumerate() {
             let Some(peer) = peer else { continue };
             self.compare_log(node, peer, now, output);
             let Some(database) = self.databases.get_mut(&peer.database) else { continue };
             // A log that has moved on has a host, which declares its durable index.
-            if database.log.get_head() == page.logs[index].head {
+            let page = page.as_ref().filter(|it| it.logs[index].head == database.log.get_head());
+            if let Some(page) = page {
                 decide_tail(database, &page.votes, index, output);
             }
             let own = database.summarize();
+            // An agreement ends the comparisons, so an undecided tail must have had its vote.
             if let Some(agreement) = self.changed_logs.logs.get_mut(&own.database)
                 && (peer.head, peer.durable_index) == (own.head, own.durable_index)
+                && (page.is_some() || own.durable_index == own.head.position.index)
             {
-                *agreement.get_mask(&page.config, &own) |= 1 << slot;
+                *agreement.get_mask(&config, &own) |= 1 << slot;
             }
         }
         let pass = self.changed_logs.passes.get_mut(&shard).expect("found above");
-        if page.awaited_mask != 0 {
-            pass.page = Some(page);
-        } else if pass.cursor.is_some() {
-            self.send_page(shard, now, output);
+        match page {
+            Some(page) if page.awaited_mask != 0 && is_current => pass.page = Some(page),
+            Some(page) if page.awaited_mask != 0 => pass.overdue_page = Some(page),
+            _ if is_current && pass.cursor.is_some() => self.send_page(shard, now, output),
+            _ => {}
         }
     }
 

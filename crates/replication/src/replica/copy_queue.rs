@@ -36,6 +36,8 @@ pub(super) struct Group {
     pub is_repair: bool,
     /// The peer that is known to have the logs, unless any will do.
     pub source: Option<NodeId>,
+    /// Whether a request has brought nothing, so that `source` is asked even if it is slow.
+    pub has_failed: bool,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]

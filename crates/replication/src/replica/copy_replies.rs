@@ -9,7 +9,8 @@ use std::time::Duration;
 use pagegate_protocol::{CopyPiece, DatabaseId, NodeId, Rank, ShardId};
 
 use super::catch_up::{MAX_TARGET_FAILURES, Schedule};
-use super::copy_sources::{Lane, OpenRequest};
+use super::copy_queue::Group;
+use super::copy_sources::{Lane, OpenRequest, PING_INTERVAL};
 use super::copy_staging::Stage;
 use super::database::Installation;
 use super::{Replica, ReplicaOutput};
@@ -299,6 +300,31 @@ impl Replica {
         })
     }
 
+    /// Returns whether a host waits for the first attempt of `request` to copy `id`, while another peer
+    /// could answer it. A slow source still answers pings, and its timeouts grow with its delay.
+    fn has_faster_source(&self, request: &OpenRequest, id: DatabaseId, now: Duration) -> bool {
+        let sources = &self.copies.sources;
+        let wait_start = sources.get_wait_start(request);
+        let is_faster = |peer: NodeId| {
+            // That timeout includes this node's own delays.
+            let timeout = sources.get_timeout(peer);
+            peer != request.node
+                && now >= wait_start + timeout
+                && self.last_heard.get(&peer).is_some_and(|time| *time >= wait_start + timeout / 2)
+                && !sources.is_silent(peer, now)
+                && !self.is_slow_source(peer, now)
+        };
+        // The request may be from before the end of a repair, so its lane does not tell.
+        let is_urgent = |group: Group| group.priority.is_awaited() && !group.is_repair;
+        request.failure_count == 0
+            && self.shards[&self.map.get_shard(id)].iter_peers().any(is_faster)
+            && is_urgent(self.classify_copy(id))
+    }
+
+    pub(super) fn is_slow_source(&self, peer: NodeId, now: Duration) -> bool {
+        self.copies.sources.is_avoided(peer, now) || self.changed_logs.is_slow_peer(peer)
+    }
+
     /// Ends the request `token` if it makes no progress, and otherwise pings its source.
     fn tick_request(&mut self, token: u64, now: Duration, output: &mut impl ReplicaOutput) {
         let is_lost = self.copies.sources.update_loss_timer(token, now);
@@ -308,11 +334,13 @@ impl Replica {
             let catch_up = self.databases.get(id).and_then(|it| it.catch_up.as_ref());
             catch_up.is_some_and(|it| it.schedule == Schedule::Requested(token))
         };
-        // Only a source that has left a ping unanswered costs a visit of each log.
+        // Only a source that has left a ping unanswered, or delivers nothing, costs a visit of each log.
         let is_connected = self.last_heard.contains_key(&node);
-        let is_late = !is_connected || sources.get_ping_time(node).is_some_and(|time| time < now);
+        let is_late = !is_connected
+            || sources.get_ping_time(node).is_some_and(|time| time < now)
+            || now >= sources.get_wait_start(request) + PING_INTERVAL;
         let ids = request.ids.iter().filter(is_awaited).take(if is_late { usize::MAX } else { 1 });
-        let mut shards: Vec<_> = ids.map(|id| self.map.get_shard(*id)).collect();
+        let mut shards: Vec<_> = ids.clone().map(|id| self.map.get_shard(*id)).collect();
         shards.dedup();
         if shards.is_empty() && (is_lost || !is_connected) {
             self.end_request(token, RequestEnd::SourceFailed, now);
@@ -323,8 +351,12 @@ impl Replica {
         } else if shards.iter().any(|shard| self.has_source_failed(node, *shard, now)) {
             count_branch("catch-up: copy moved from a failed peer");
             self.end_request(token, RequestEnd::SourceFailed, now);
+        } else if ids.clone().any(|id| self.has_faster_source(request, *id, now)) {
+            count_branch("catch-up: awaited copy moved from a slow peer");
+            self.copies.sources.avoid_source(node, now);
+            self.end_request(token, RequestEnd::SourceFailed, now);
         } else {
-            // The other peers are asked too once the source has left a ping unanswered.
+            // The other peers are asked too once the source is late.
             let shards = shards.iter().filter(|_| is_late).filter_map(|id| self.shards.get(id));
             let peers: BTreeSet<_> =
                 shards.flat_map(|shard| shard.iter_peers()).chain([node]).collect();

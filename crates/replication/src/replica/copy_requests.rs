@@ -50,7 +50,7 @@ impl Replica {
     }
 
     /// Returns the group of the lagging log `id`.
-    fn classify_copy(&self, id: DatabaseId) -> Group {
+    pub(super) fn classify_copy(&self, id: DatabaseId) -> Group {
         let (database, shard) = (&self.databases[&id], self.map.get_shard(id));
         let catch_up = database.catch_up.as_ref().expect("the log is lagging");
         let (is_empty, is_damaged) =
@@ -69,7 +69,8 @@ impl Replica {
             || (is_empty || catch_up.was_empty)
                 && (!self.shards[&shard].is_recovered()
                     || catch_up.is_unused() && catch_up.file_size > 0);
-        Group { priority, shard, is_repair, source: catch_up.source.filter(|_| !is_on_any_peer) }
+        let source = catch_up.source.filter(|_| !is_on_any_peer);
+        Group { priority, shard, is_repair, source, has_failed: catch_up.failure_count > 0 }
     }
 
     /// Queues the copy of the lagging log `id`, with `is_first` ahead of the others of its group.
@@ -223,7 +224,11 @@ impl Replica {
         };
         let sources = &self.copies.sources;
         let connected = shard.iter_peers().filter(|peer| self.last_heard.contains_key(peer));
-        let get_rank = |peer: &NodeId| (sources.is_silent(*peer, now), Some(*peer) != group.source);
+        let get_rank = |&peer: &NodeId| {
+            let is_slow = self.is_slow_source(peer, now);
+            let is_named = Some(peer) == group.source && (group.has_failed || !is_slow);
+            (sources.is_silent(peer, now), !is_named, is_slow, shard.is_leaving(peer))
+        };
         let best_rank = connected.clone().map(|peer| get_rank(&peer)).min()?;
         let has_credit = |peer: &NodeId| {
             batches.contains_key(&(*peer, lane))

@@ -11,7 +11,7 @@ use std::time::Duration;
 use pagegate_protocol::{DatabaseId, MAX_COPY_BYTES, NodeId, RoundTrip};
 
 /// The interval at which a peer that owes a copy and sends nothing is asked for a reply.
-const PING_INTERVAL: Duration = Duration::from_millis(100);
+pub(super) const PING_INTERVAL: Duration = Duration::from_millis(100);
 
 /// The window of one source and lane, in requests of the largest size and in those of any size.
 const WINDOW_REQUEST_COUNT: u64 = 4;
@@ -24,6 +24,9 @@ const LOSS_TIMEOUT_COUNT: u32 = 4;
 const PACING_DELAY: Duration = Duration::from_secs(4);
 /// How long a request may receive no part from a source that answers later ones.
 const PART_TIMEOUT: Duration = Duration::from_secs(20);
+/// A source that has lost its copies to a faster one is the last choice for this long, which bounds how
+/// often a copy is requested twice.
+const AVOIDANCE_DURATION: Duration = Duration::from_secs(5);
 
 /// Each lane has a window of its own, so no copy waits for the credit of a slower one.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -44,7 +47,7 @@ pub(super) struct OpenRequest {
     pub received_bytes: u64,
     pub answered_count: u64,
     /// The highest of its logs.
-    failure_count: u32,
+    pub failure_count: u32,
     pub last_part: Duration,
     /// The newest token of this node when the request was sent, or last received a part.
     last_part_token: u64,
@@ -91,8 +94,10 @@ struct Source {
     unanswered_since: Option<Duration>,
     next_ping: Duration,
     round_trip: RoundTrip,
-    /// When it last delivered a part of any copy, or had input that this node had not read.
+    /// When it last delivered a part of any copy, and last had input that this node had not read.
     last_part: Duration,
+    last_pending_input: Duration,
+    avoidance_end: Duration,
     /// By [`Lane`].
     windows: [Window; 3],
 }
@@ -183,7 +188,22 @@ impl CopySources {
         let timeout_count = LOSS_TIMEOUT_COUNT << request.failure_count.min(4);
         let loss_timeout = pacing_delay + timeout_count * source.round_trip.get_timeout();
         request.overtaken_since.is_some_and(|time| now >= time + PART_TIMEOUT)
-            || now >= request.last_part.max(source.last_part) + loss_timeout
+            || now
+                >= request.last_part.max(source.last_part).max(source.last_pending_input)
+                    + loss_timeout
+    }
+
+    /// Returns since when `request` and all others of its source have received nothing.
+    pub fn get_wait_start(&self, request: &OpenRequest) -> Duration {
+        request.last_part.max(self.sources[&request.node].last_part)
+    }
+
+    pub fn avoid_source(&mut self, node: NodeId, now: Duration) {
+        self.sources.entry(node).or_default().avoidance_end = now + AVOIDANCE_DURATION;
+    }
+
+    pub fn is_avoided(&self, node: NodeId, now: Duration) -> bool {
+        self.sources.get(&node).is_some_and(|source| now < source.avoidance_end)
     }
 
     /// Forgets the pings to `node`, whose link is up again.
@@ -202,7 +222,7 @@ impl CopySources {
     /// Records that `node` has sent something which this node has not read yet.
     pub fn record_pending_input(&mut self, node: NodeId, now: Duration) {
         self.record_reply(node, now);
-        self.sources.entry(node).and_modify(|source| source.last_part = now);
+        self.sources.entry(node).and_modify(|source| source.last_pending_input = now);
     }
 
     /// Records a reply of `node` to the request `token`. `last_token` is the newest of this node.

@@ -7,13 +7,13 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use pagegate_protocol::admin::ShardCondition;
-use pagegate_protocol::{ClusterMap, ShardId};
+use pagegate_protocol::{ClusterMap, RecordKind, ShardId};
 
-use super::Replica;
-use super::catch_up::MAX_TARGET_FAILURES;
+use super::catch_up::{CatchUp, MAX_TARGET_FAILURES};
 use super::database::Database;
+use super::{Log, Replica};
 
-/// What can be true of a log that has a [`CatchUp`](super::catch_up::CatchUp).
+/// What can be true of a log that has a [`CatchUp`].
 #[derive(Clone, Copy)]
 pub(super) enum Lag {
     /// Its lag is reported.
@@ -27,7 +27,19 @@ pub(super) enum Lag {
     RequiredCopyFailed,
     /// Every copy that would recover or repair it has failed.
     NoIntactCopy,
+    /// Its lag is reported, no restart requires it, and it lacks over half of a peer's file.
+    Loading,
     Damaged,
+}
+
+/// An import has no file until its last record.
+fn is_loading(log: &Log, catch_up: &CatchUp) -> bool {
+    // The last complete record may precede any number of chunks.
+    let file_size = match log.get_last_kind() {
+        Some(RecordKind::Chunk) => log.get_base().file_size,
+        _ => log.get_file_size(u64::MAX),
+    };
+    file_size <= catch_up.file_size / 2
 }
 
 /// For each [`Lag`], the number of logs.
@@ -49,6 +61,7 @@ impl LagCounts {
             (Lag::Unrecovered, !database.is_recovered()),
             (Lag::RequiredCopyFailed, is_required && catch_up.failure_count > 0),
             (Lag::NoIntactCopy, is_confirmed && (is_damaged || is_required) && has_no_source),
+            (Lag::Loading, is_confirmed && !is_required && is_loading(&database.log, catch_up)),
             (Lag::Damaged, is_damaged),
         ] {
             counts.0[lag as usize] = is_true.into();
@@ -106,6 +119,12 @@ impl Replica {
     /// The same for the shards in which this node is no learner.
     pub fn is_voter_waiting_for_disk_space(&self) -> bool {
         self.iter_lagging_shards(Lag::LacksSpace).any(|shard| !self.is_learner(shard))
+    }
+
+    /// See `NodeStatus::loading_database_count`.
+    pub fn count_loading_logs(&self) -> u32 {
+        let own_shards = self.shards.values().filter(|shard| !shard.is_joining());
+        own_shards.map(|shard| self.count_lagging_logs(shard.id, Lag::Loading)).sum()
     }
 
     pub(super) fn is_learner(&self, shard: ShardId) -> bool {

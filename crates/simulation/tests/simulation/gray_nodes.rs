@@ -15,7 +15,7 @@ use crate::support::{A, B, C, D, E};
 const SECOND: Duration = Duration::from_secs(1);
 
 /// Starts three zones under `commits_per_s`, with default timeouts. Node C leads.
-fn start_cluster(profile: Profile, page_count: u32, commits_per_s: u32) -> Simulation {
+pub fn start_cluster(profile: Profile, page_count: u32, commits_per_s: u32) -> Simulation {
     let profile = Profile { zone_count: Some(3), ..profile };
     let mut simulation = Simulation::new(profile, 0, std::env::var_os("TRACE").is_some());
     simulation.wait_until_complete();

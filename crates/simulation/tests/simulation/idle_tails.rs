@@ -31,6 +31,23 @@ fn the_last_commit_of_a_dead_host_is_folded() {
 }
 
 #[test]
+fn comparisons_that_are_answered_after_the_next_pass_decide_a_tail() {
+    let (mut simulation, session) = start_cluster();
+    simulation.stop_node(C, Termination::Crash);
+    let links = [(Node(A), Node(B)), (Node(B), Node(A))];
+    links.into_iter().for_each(|(from, to)| simulation.set_link_mode(from, to, LinkMode::Hold));
+    simulation.write_durably(session, Write::Fill(20));
+    simulation.crash_host(0);
+    for _ in 0..5 {
+        simulation.run_for(Duration::from_secs(7));
+        let frames = links.map(|(from, to)| simulation.take_held_frames(from, to));
+        frames.into_iter().for_each(|frames| simulation.deliver_frames(frames));
+    }
+    assert_eq!([A, B].map(|node| get_folded_sequence(&simulation, node)), [2, 2]);
+    simulation.check_recovery();
+}
+
+#[test]
 pub fn a_tail_that_an_open_can_still_discard_is_not_folded() {
     // A alone has commit 2. B alone has the start record of an open that did not see it.
     let (mut simulation, session) = start_cluster();

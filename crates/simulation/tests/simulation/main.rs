@@ -30,5 +30,6 @@ mod regressions;
 mod repairs;
 mod restarts;
 mod seeds;
+mod slow_members;
 mod staged_copies;
 mod support;

@@ -20,6 +20,12 @@ use crate::replica::{Replica, ReplicaOutput};
 pub(super) type BestLogs<'a> = BTreeMap<DatabaseId, (NodeId, &'a LogSummary)>;
 
 impl Shard {
+    /// Returns whether this node replaces `peer`, which is then the last choice as a source: it may
+    /// be leaving because it is slow.
+    pub fn is_leaving(&self, peer: NodeId) -> bool {
+        self.is_joining() && !self.record.config.get_final_members().contains(&peer)
+    }
+
     /// Stores the `incarnation` of `node`. Returns this node's summary, with the logs of `page`, and
     /// the last of those if more follow. Returns `None` until it knows whether it has lost state.
     pub fn handle_announcement(
@@ -174,6 +180,7 @@ impl Shard {
         // Of equal logs the later peer wins, and alternating the order spreads the copies.
         let mut peers: Vec<_> = summaries.iter().collect();
         peers.rotate_left(self.id.0 as usize % summaries.len());
+        peers.sort_by_key(|(node, _)| !self.is_leaving(**node));
         for (node, log) in
             peers.iter().flat_map(|(node, s)| s.summary.logs.iter().map(|log| (**node, log)))
         {

@@ -1,0 +1,59 @@
+# Who judges a slow member, and which peer a copy comes from
+
+## Problems
+
+1. A member with 4% of a core was relieved for 75 s, and then a zone failed. The longest ticket took 0.6 s in one run and 4.0 s in another, against a goal of 2 s.
+2. On [separate machines](small-fleet.md), imports made the planner move shards for no lasting reason.
+3. A joint epoch that began just after a staying member had become slow delayed tickets for 1.3 s.
+
+The guess for the first was that merged copies hide a marginal member. A sweep over the member's speed in the simulator showed that, and two worse causes.
+
+## The member's own reports
+
+The planner judged a member by the lag that it reported itself. It learns of that lag from its peers' comparisons, which wait in the same queues as the
+hosts' records. So **the slower it was, the less it reported**. With 3% of a core, its reports fell from 107 databases to 10 while it lost ground, which counted as a gain.
+
+| Option | Result |
+|---|---|
+| Hosts report the nodes for which they queue or withhold records | Rejected. A host's credential must not move shards. |
+| The node counts records that arrive already durable | Rejected. That needs a connection's whole credit to be in use: 0.25 s of queue with one host, and by calculation 2.5 s with a hundred. |
+| A peer compares the member's head with its own durable index | Rejected. The threshold would depend on each room's commit rate. |
+| **A peer reports a member that answers a comparison 0.5 s later than the other member** | Chosen, beside the member's own reports. The reporter's own slowness and the network's latency cancel out. Two reporters are needed, since one link may be at fault. |
+
+A member also reports its lag after 0.5 s instead of 1 s. If it falls behind again before it has got shards back, its relief continues at once, instead of after another
+`failure_timeout`; that is the case of the merged copies. After a step back it has 5 s. In the planner's model, a node that can carry 20 of 32 shards is overloaded for 75 s of four hours instead of 267.
+
+The longest ticket after the zone's loss, simulated with 128 shards. The member runs for this many milliseconds of each 200:
+
+| Version | 4 | 6 | 8 | 10 | 12 to 32 |
+|---|--:|--:|--:|--:|--:|
+| Before | 25 s, never relieved | 25 s, never relieved | 25 s | 16 s | 0.1 s |
+| With the peers' reports | 0.12 s | 0.12 s | 25 s | 0.08 s | 0.1 s |
+| Also with the leaving member as the last source | 0.13 s | 0.09 s | 0.09 s | 0.08 s | 0.1 s |
+
+**It overshoots more.** In each of these runs the member now gives up all 64 shards, where it kept 8, because its queue of old records outlasts the moves. It gets them back in steps.
+
+## Imports
+
+Imports take whatever a quorum gives, so the slowest member of each shard stays behind for as long as they last, and no move changes that. A node now reports how many of its
+lagging databases lack over half of their file. While those are the majority, its lag counts only after 20 times `failure_timeout`. In the simulator, three minutes of imports beside
+a node of half the speed moved shards before, and move none now. The price: a member that is too slow for a workload of short-lived rooms keeps its shards for ten minutes.
+
+## Sources
+
+A learner copied from the leaving member as readily as from the others, so the moves that were to relieve it waited 25 s for it. That member is now the last choice.
+
+The wait in the joint epoch had the same form. The joining node had missed a few records, and asked the slow staying member for them. A source was left only if a ping
+went unanswered for about twice *its own* round trip, and a slow source answers pings. A copy for which a host waits now moves once its source has delivered nothing for the timeout
+of *another* peer that answers. That happens once for each request, and the source is then the last choice for 5 s, so two slow sources do not alternate.
+
+| Version | Runs over 1 s, with a staying member's link at 4 kB/s from one of 80 moments of a move |
+|---|---|
+| Only requests of the lane for awaited copies move | Not counted; 1.9 s in one of 24. A learner's request could be from its paced repair. |
+| Any request with a log that a host awaits | 9, up to 4.5 s. Bytes that trickle in counted as progress of the copy. |
+| Only delivered parts count | None, and none with a slow CPU or disk. The longest took 0.33 s. |
+
+## Late replies to comparisons
+
+A reply that arrived after the next page was discarded, so members that were over 5 s apart never agreed, and never folded a dead host's last commit. A late reply now still shows
+lag and agreement. A tail needs the votes of its own page, so each shard keeps its oldest unanswered page for a minute.
