@@ -91,7 +91,12 @@ groups:
         expr: max(pagegate_node_archive_maintenance_error) > 0
         labels: { severity: warning }
         annotations:
-          action: "`pagegate history` prints which merge or deletion failed. If an object is damaged, the points that need it cannot be restored."
+          action: "`pagegate history` prints which merge, deletion or scrub failed."
+      - alert: PagegateArchiveDamaged
+        expr: max(pagegate_node_archive_recent_damages) > 0
+        labels: { severity: critical }
+        annotations:
+          action: "The bucket has lost or changed an object. The nodes archive that shard again; `pagegate history` marks the points that stay damaged."
       - alert: PagegateErasureOverrun
         expr: pagegate_node_erasure_overrun_seconds > 0 or pagegate_node_archive_erasure_overrun_seconds > 0
         labels: { severity: warning }

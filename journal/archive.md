@@ -82,7 +82,32 @@ segments. Each cleanup takes at most half of `checkpoint_wal_mib` for it, which 
 The first idea was one cutoff in the file numbers: rewrite whatever is older. Moving a base gives it a new number and keeps its old bytes, and on a large
 node some sleeping database has always just woken, so such a pass might never end. The pass instead remembers the databases that it found in its first sweep.
 
-## Not built
+The files `orphan-*` go at that first pass, once the node has every shard again.
 
-- A check of the snapshots that no merge rereads.
-- A database is the unit of progress. One that takes longer than ten minutes to upload is never archived.
+## Damage
+
+Damage was known only to the leader's memory, and only once a merge had met it. Until then new points built on it and were listed as consistent, and a snapshot that no merge
+rereads could stay damaged for good.
+
+| Choice | Alternative | Reason |
+|---|---|---|
+| A marker object for each damaged layer | One for each affected point | A point that is being written would miss its marker. With one for each layer, any process that reads damage can record it, and a new leader needs no state. A listing reads manifests only if a marker exists. |
+| A scrub of the objects that indexes name | Listing the bucket before each point | A listing finds no changed byte, and takes 24 requests for each shard of `fleet.toml`. |
+| The newest point in each pass, earlier ones in every 24th | Everything in each pass | Only the newest can be repaired, and the earlier ones are 30 times as large. |
+| `create-point` reads for 3 s | It reads everything | 3.9 TB would take minutes before each deploy. A small archive is read completely. |
+| The shard starts a new chain | Only the damaged database is uploaded | A damaged index names no database, and the case is rare. |
+
+A layer that the collector deletes during a pass looks missing. So each is sent with the manifest that will expire last, and is marked only if that one still exists. A paced request counts as
+at least 512 KiB, which bounds a node at 16 requests per second.
+
+## What stopped points
+
+- An assignment had a timeout of ten minutes, so a database that took longer was never archived. Each request to the bucket or to a member has a timeout of its own, and the leader pings the
+  archiver, so that one is gone. Uploading such a database in the background was rejected: the collector would need to know of unfinished layers, and at the limit of 1 GiB the other shards
+  wait only once, for 16 s at the default rate.
+- A leader without a route to the bucket now delegates the points to a node that can write the probe. Moving Raft's leadership would have served only if a voter had a route.
+
+## Former clusters
+
+The map lists the clusters from which this one was restored or recovered, and their manifests list their own predecessors. Only those expire, and only at the cluster's own URL: a staging
+cluster that recovers from production must not delete production's archive. A predecessor that has written its probe within 12 hours still runs, and is left alone.

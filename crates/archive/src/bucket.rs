@@ -12,6 +12,7 @@ use object_store::prefix::PrefixStore;
 use object_store::{GetOptions, GetRange, ObjectStore, ObjectStoreExt, PutPayload};
 use pagegate_protocol::ClusterId;
 
+use crate::manifest::MANIFEST_PREFIX;
 use crate::{ArchiveError, ArchiveUrl};
 
 /// It also bounds a directory on a file system that hangs.
@@ -121,13 +122,28 @@ impl Archive {
     /// Writes `token` to the probe object, and returns the bucket's time.
     pub async fn write_probe(&self, token: u64) -> Result<SystemTime, ArchiveError> {
         self.write_object(PROBE_KEY, format!("{token:016x}\n").into()).await?;
-        self.read_probe_time().await
+        self.find_probe_time()
+            .await?
+            .ok_or_else(|| ArchiveError::from_damage(PROBE_KEY, "is missing"))
     }
 
-    /// Returns the bucket's time at the last [`Self::write_probe`].
-    pub async fn read_probe_time(&self) -> Result<SystemTime, ArchiveError> {
-        let metadata = run_request(&self.url, self.store.head(&PROBE_KEY.into())).await?;
-        Ok(metadata.last_modified.into())
+    /// Returns the bucket's time at the last [`Self::write_probe`], or `None` if the archive is empty.
+    pub async fn find_probe_time(&self) -> Result<Option<SystemTime>, ArchiveError> {
+        self.find_modification_time(PROBE_KEY).await
+    }
+
+    async fn find_modification_time(&self, key: &str) -> Result<Option<SystemTime>, ArchiveError> {
+        let request = async {
+            match self.store.head(&key.into()).await {
+                Err(object_store::Error::NotFound { .. }) => Ok(None),
+                result => result.map(|metadata| Some(metadata.last_modified.into())),
+            }
+        };
+        run_request(&self.url, request).await
+    }
+
+    pub(crate) async fn has_object(&self, key: &str) -> Result<bool, ArchiveError> {
+        Ok(self.find_modification_time(key).await?.is_some())
     }
 
     /// Fails unless this process sees the result of [`Self::write_probe`] with `token`. A directory
@@ -237,6 +253,33 @@ impl Archive {
             run_request(&self.url, results.try_collect::<()>()).await?;
         }
         Ok(())
+    }
+
+    /// Deletes the whole archive: first the manifests, so that no point is listed without its layers,
+    /// and last the probe, so that an interrupted call is repeated.
+    pub async fn delete_all(&self) -> Result<(), ArchiveError> {
+        for prefix in [Some(Path::from(MANIFEST_PREFIX)), None] {
+            let keys = self.store.list(prefix.as_ref()).map_ok(|it| it.location.to_string());
+            let mut batches = keys.chunks(DELETE_BATCH_LENGTH);
+            while let Some(mut batch) = run_request(&self.url, async {
+                batches
+                    .next()
+                    .await
+                    .map(|it| it.into_iter().collect::<Result<Vec<_>, _>>())
+                    .transpose()
+            })
+            .await?
+            {
+                batch.retain(|key| key != PROBE_KEY);
+                self.delete_objects(batch).await?;
+            }
+        }
+        let ArchiveUrl::Directory(root) = &self.url else {
+            return self.delete_objects(vec![PROBE_KEY.to_owned()]).await;
+        };
+        // The listing has omitted the directories and the partial files.
+        let result = tokio::fs::remove_dir_all(root.join(self.cluster_id.to_string())).await;
+        result.map_err(|error| build_unavailable_error(&self.url, &error))
     }
 
     /// Removes the files `NAME#N` under `prefix` whose NAME `is_garbage`. A process that dies while it

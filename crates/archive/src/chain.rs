@@ -41,7 +41,12 @@ impl Extent {
     }
 
     /// Returns this extent of `bytes`, which are at the offset `start` of its part.
-    fn extract(&self, key: &str, start: u64, bytes: &Bytes) -> Result<Bytes, ArchiveError> {
+    pub(crate) fn extract(
+        &self,
+        key: &str,
+        start: u64,
+        bytes: &Bytes,
+    ) -> Result<Bytes, ArchiveError> {
         let offset = (u64::from(self.offset) - start) as usize;
         let own = bytes.get(offset..offset + self.length as usize);
         let own = own.filter(|own| xxh3_64(own) == self.checksum);
@@ -134,10 +139,7 @@ impl Chain {
         extent: Extent,
         is_scan: bool,
     ) -> Result<Bytes, ArchiveError> {
-        let stem = match delta.snapshot {
-            Some(writer) => writer.format_stem(self.shard, Some(database)),
-            None => self.layers[layer].writer.format_stem(self.shard, None),
-        };
+        let stem = delta.format_stem(self.shard, self.layers[layer].writer, database);
         let (key, mut range) = (format!("{stem}.{}", extent.part), extent.get_range());
         let reads_ahead = is_scan && delta.snapshot.is_none();
         if reads_ahead {

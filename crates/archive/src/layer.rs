@@ -30,11 +30,14 @@ pub struct WriterId {
 impl WriterId {
     /// Returns the key without the part's number: of a layer, or of the snapshot of `database`.
     pub(crate) fn format_stem(self, shard: ShardId, database: Option<DatabaseId>) -> String {
-        let (id, kind) = (self.id, if self.is_merge { "merge" } else { "point" });
         match database {
-            None => format!("layers/{shard}/{id}.{kind}"),
-            Some(database) => format!("snapshots/{shard}/{id}.{kind}.{database}"),
+            None => format!("layers/{shard}/{}", self.format_name()),
+            Some(database) => format!("snapshots/{shard}/{}.{database}", self.format_name()),
         }
+    }
+
+    pub(crate) fn format_name(self) -> String {
+        format!("{}.{}", self.id, if self.is_merge { "merge" } else { "point" })
     }
 
     pub(crate) fn parse_name(name: &str) -> Option<Self> {
@@ -101,6 +104,21 @@ pub struct Delta {
     pub(crate) snapshot: Option<WriterId>,
     /// Compressed patch lists, each with the index of the window that has all its pages, in ascending order.
     pub(crate) blocks: Vec<(u32, Extent)>,
+}
+
+impl Delta {
+    /// Returns the key of its blocks without the part's number, as an entry in the layer of `writer`.
+    pub(crate) fn format_stem(
+        &self,
+        shard: ShardId,
+        writer: WriterId,
+        database: DatabaseId,
+    ) -> String {
+        match self.snapshot {
+            Some(snapshot) => snapshot.format_stem(shard, Some(database)),
+            None => writer.format_stem(shard, None),
+        }
+    }
 }
 
 /// One database in a layer.

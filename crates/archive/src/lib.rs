@@ -16,6 +16,7 @@
 
 mod bucket;
 mod chain;
+mod damage;
 mod error;
 mod layer;
 mod listing;
@@ -25,10 +26,12 @@ mod merge;
 mod point;
 mod reader;
 mod retention;
+mod scrub;
 mod writer;
 
 pub use bucket::{Archive, UNSHARED_ARCHIVE};
 pub use chain::Chain;
+pub use damage::{Damage, DamageMarkers};
 pub use error::ArchiveError;
 pub use layer::{Delta, Entry, LayerReference, Version, WriterId, compute_digest};
 pub use listing::{DatabaseState, ListedPoint};
@@ -37,4 +40,5 @@ pub use manifest::{Coverage, Manifest, ShardManifest, StoredManifest};
 pub use point::{PointId, PointSelector, PointSummary, Tier};
 pub use reader::{ArchivedDatabase, Point, Requirement};
 pub use retention::{Retention, ShardReferences, select_merge};
+pub use scrub::{ScrubPlan, ScrubbedLayer};
 pub use writer::{DeltaWriter, LayerWriter};

@@ -130,6 +130,17 @@ impl Point {
         }
     }
 
+    /// Marks the cause of `error`, with which a read of the database `id` has failed.
+    pub async fn mark_damage(
+        &self,
+        id: DatabaseId,
+        error: &ArchiveError,
+    ) -> Result<(), ArchiveError> {
+        let shard = self.get_map().get_shard(id);
+        let layers = &self.manifest.shards[shard.0 as usize].layers;
+        self.archive.mark_damaged_chain(shard, layers, error).await
+    }
+
     fn report_gap(&self, shard: ShardId) -> ArchiveError {
         let id = self.manifest.summary.id;
         ArchiveError::Missing(format!(

@@ -126,6 +126,7 @@ impl Archive {
             (0..manifests.len()).partition(|index| retention.is_expired(&manifests, *index, now));
         let keys = expired.iter().map(|index| format_manifest_key(&manifests[*index].summary));
         self.delete_objects(keys.collect()).await?;
+        self.expire_damage(retention.get_erasure_bound(), now).await?;
         let find_sequence = |tier| {
             let newest = manifests.iter().rfind(|it| it.summary.tier >= tier);
             newest.map_or(0, |it| it.summary.id.sequence)

@@ -63,7 +63,7 @@ impl AdminClient {
         let create = async {
             let mut attempt_count = 0;
             loop {
-                let problem = match self.take_point().await? {
+                let problem = match self.take_point(true).await? {
                     Ok(PointResult { summary, problem: None, .. }) => return Ok(summary.id),
                     Ok(PointResult { is_catching_up: true, .. }) => continue,
                     Ok(PointResult { summary, problem: Some(problem), .. }) => {
@@ -83,8 +83,8 @@ impl AdminClient {
     }
 
     /// Asks the leader for one point, which may be inconsistent. A repeated call may overcome the
-    /// inner error.
-    pub async fn take_point(&self) -> Result<Result<PointResult>> {
+    /// inner error. See [`request_point`] for `scrubs_parent`.
+    pub async fn take_point(&self, scrubs_parent: bool) -> Result<Result<PointResult>> {
         let deadline = Instant::now() + LEADER_TIMEOUT;
         let leader = loop {
             let (id, status) = self.get_archive_status().await?;
@@ -99,7 +99,8 @@ impl AdminClient {
             tokio::time::sleep(RETRY_INTERVAL).await;
         };
         let request = async {
-            let result = request_point(&mut self.connect_as_admin(leader).await?).await;
+            let result =
+                request_point(&mut self.connect_as_admin(leader).await?, scrubs_parent).await;
             result.with_context(|| format!("node {leader}"))?.map_err(|reason| anyhow!(reason))
         };
         // A leader that has stopped keeps its connections open.

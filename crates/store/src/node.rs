@@ -266,6 +266,7 @@ impl Node {
             now < self.last_refusal_time + REFUSAL_MEMORY || self.lacks_space_for_chunks();
         self.update_storage_state();
         self.update_copy_admission();
+        self.update_orphan_removal(now);
         if !self.is_wal_blocked() && self.durable_map_version == self.get_map().version {
             self.overload_map_count = 0;
         }

@@ -324,6 +324,24 @@ fn the_chunks_of_a_large_commit_stay_within_the_memory_bound() {
 }
 
 #[test]
+fn orphans_are_erased_after_an_hour_only_if_every_shard_is_complete() {
+    let mut cluster = start_cluster(Default::default(), 1, &StorageOptions::default());
+    write_pages(&mut cluster, "room", 0..16, ALL_NODES);
+    cluster.run_checkpoints();
+    for damaged_count in [1, 2] {
+        let mut directories = cluster.copy_directories();
+        for files in &mut directories[..damaged_count] {
+            files.retain(|name, _| !name.starts_with("catalog-"));
+        }
+        let mut cluster = Cluster::recover_with(directories, 2, Default::default()).unwrap();
+        cluster.advance_time(SECOND, 3500);
+        assert!(count_files(&cluster, 0, "orphan-") > 0);
+        cluster.advance_time(SECOND, 200);
+        assert_eq!(count_files(&cluster, 0, "orphan-") > 0, damaged_count == 2);
+    }
+}
+
+#[test]
 fn orphans_give_way_to_a_recovery_only_if_the_peers_have_every_shard() {
     let options = StorageOptions { reserved_disk_bytes: 64 << 10, ..Default::default() };
     let mut cluster = start_cluster(Default::default(), 1, &options);

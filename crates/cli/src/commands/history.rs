@@ -60,6 +60,7 @@ pub async fn run_history(config_path: Result<&Path>, arguments: HistoryArguments
         }
     };
     let points = archive.list_points().await?;
+    let damaged = archive.find_damaged_points(&points).await?;
     let states = match &arguments.name {
         Some(name) => {
             let namespace = super::past::find_namespace(own_config_path, &archive).await?;
@@ -70,8 +71,8 @@ pub async fn run_history(config_path: Result<&Path>, arguments: HistoryArguments
         None => Vec::new(),
     };
     match arguments.json {
-        true => print_line(format_json(&archive, &points, &states)),
-        false => print_text(format_text(&points, &states)),
+        true => print_line(format_json(&archive, &points, &damaged, &states)),
+        false => print_text(format_text(&points, &damaged, &states)),
     }
 }
 
@@ -81,7 +82,12 @@ fn find_gap_end(points: &[ListedPoint], index: usize) -> Option<SystemTime> {
     points[index].is_outdated_at(end).then_some(end)
 }
 
-fn format_json(archive: &Archive, points: &[ListedPoint], states: &[DatabaseState]) -> Value {
+fn format_json(
+    archive: &Archive,
+    points: &[ListedPoint],
+    damaged: &[bool],
+    states: &[DatabaseState],
+) -> Value {
     let format_time = |time| format_rfc3339_millis(time).to_string();
     let (mut entries, mut gaps) = (Vec::new(), Vec::new());
     for (index, ListedPoint { summary, .. }) in points.iter().enumerate() {
@@ -89,7 +95,8 @@ fn format_json(archive: &Archive, points: &[ListedPoint], states: &[DatabaseStat
             "id": summary.id.to_string(),
             "time": format_time(summary.time),
             "tier": summary.tier.get_name(),
-            "consistent": summary.is_consistent,
+            "consistent": summary.is_consistent && !damaged[index],
+            "damaged": damaged[index],
         });
         if let Some(state) = states.get(index) {
             entry["database"] = match state {
@@ -108,12 +115,16 @@ fn format_json(archive: &Archive, points: &[ListedPoint], states: &[DatabaseStat
     json!({"url": url, "cluster_id": cluster_id, "points": entries, "gaps": gaps})
 }
 
-fn format_text(points: &[ListedPoint], states: &[DatabaseState]) -> String {
+fn format_text(points: &[ListedPoint], damaged: &[bool], states: &[DatabaseState]) -> String {
     let width = points.last().map_or(0, |newest| newest.summary.id.to_string().len());
     let mut text = String::new();
     for (index, ListedPoint { summary, .. }) in points.iter().enumerate() {
         let (id, time) = (summary.id.to_string(), format_rfc3339_millis(summary.time));
-        let consistency = if summary.is_consistent { "consistent" } else { "not consistent" };
+        let consistency = match (damaged[index], summary.is_consistent) {
+            (true, _) => "damaged",
+            (false, true) => "consistent",
+            (false, false) => "not consistent",
+        };
         let state = match states.get(index) {
             None => String::new(),
             Some(DatabaseState::Unknown) => "  (gap: not archived)".to_owned(),

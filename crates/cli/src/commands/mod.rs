@@ -1,5 +1,6 @@
 //! The subcommands of `pagegate`.
 
+mod archive_status;
 mod arguments;
 mod cluster;
 mod credential;

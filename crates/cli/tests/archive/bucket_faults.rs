@@ -10,9 +10,9 @@ use tokio::io::{AsyncBufReadExt, BufReader};
 
 use crate::http::{enable_node_metrics, fetch_metrics};
 use crate::points::{assert_ledger, read_ledger};
-use crate::support::await_with_timeout;
 use crate::support::command::{EXECUTABLE, Invocation};
 use crate::support::ledger::Ledger;
+use crate::support::{await_with_timeout, wait_until};
 use crate::{create_point, get_directory, list_files, start_cluster};
 
 #[tokio::test(flavor = "multi_thread")]
@@ -181,4 +181,39 @@ async fn other_members_archive_the_shards_of_a_node_that_cannot_reach_the_bucket
     ledger.commit_durably(3).await;
     assert_ledger(&create_point(&cluster, &archive).await, "room", 3).await;
     assert!(archive.list_points().await.unwrap().iter().any(|it| !it.summary.is_consistent));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn another_node_takes_the_points_of_a_leader_that_cannot_reach_the_bucket() {
+    let (mut cluster, archive) = start_cluster(|_| {}).await;
+    let mut ledger = Ledger::create(&cluster.connect_host().await, "room").await;
+    for index in 0..2 {
+        let path = cluster.get_node_config_path(index);
+        let text = fs::read_to_string(&path).unwrap();
+        fs::write(&path, text.replace("\"archive\"", "\"cluster.toml/archive\"")).unwrap();
+    }
+    let mut restarted_indexes = 0..3;
+    loop {
+        for index in restarted_indexes {
+            cluster.kill_node(index).unwrap();
+            cluster.start_node(index).unwrap();
+            cluster.wait_until_ready().await.unwrap();
+        }
+        let find_leader = async || cluster.get_admin().get_cluster_status().await.controller;
+        wait_until("the controller has a leader", async || find_leader().await.is_some()).await;
+        if find_leader().await.is_some_and(|leader| leader.id != to_node_id(2)) {
+            break;
+        }
+        restarted_indexes = 2..3;
+    }
+    ledger.commit_durably(3).await;
+    wait_until("node 2 has taken a consistent point", async || {
+        let (id, status) = cluster.get_admin().get_archive_status().await.unwrap();
+        id == to_node_id(2) && status.newest_point.is_some() && status.problem.is_none()
+    })
+    .await;
+    // It outlasts a delegation that is not renewed.
+    tokio::time::sleep(std::time::Duration::from_secs(6)).await;
+    assert_eq!(cluster.get_admin().get_archive_status().await.unwrap().0, to_node_id(2));
+    assert_ledger(&create_point(&cluster, &archive).await, "room", 3).await;
 }

@@ -4,6 +4,7 @@ mod bucket_faults;
 mod catching_up;
 mod commands;
 mod consistency;
+mod damage;
 mod erasure;
 #[path = "../operations/http.rs"]
 #[allow(dead_code, reason = "this test binary uses a part of the module")]

@@ -6,6 +6,8 @@ use std::time::Duration;
 
 use pagegate_archive::{Archive, PointSelector, Requirement, Tier};
 
+use pagegate_cli::local_cluster::ArchiveSetting;
+
 use crate::points::{assert_ledger, open_point, read_ledger};
 use crate::support::ledger::Ledger;
 use crate::support::{TestCluster, wait_until};
@@ -15,7 +17,17 @@ use crate::{create_point, get_directory, list_files, start_cluster};
 const SECRETS: [&str; 2] = ["q7Zk2mXv9RbT4wLp", "H3nYc8GdU1sFj6Ke"];
 
 /// Takes a point `hour_count` hours later, and waits for its merge into `tier`.
-async fn advance_clock(cluster: &TestCluster, archive: &Archive, hour_count: u64, tier: Tier) {
+pub async fn advance_clock(cluster: &TestCluster, archive: &Archive, hour_count: u64, tier: Tier) {
+    add_age(archive, hour_count);
+    let id = create_point(cluster, archive).await.get_summary().id;
+    wait_until("the point is merged", async || {
+        let points = archive.list_points().await.unwrap();
+        points.iter().any(|point| (point.summary.id, point.summary.tier) == (id, tier))
+    })
+    .await;
+}
+
+fn add_age(archive: &Archive, hour_count: u64) {
     // The probe has the bucket's time, so a merge sees no age until the next point rewrites it.
     let directory = get_directory(archive);
     let [manifests, probe] = ["points", "probe"].map(|name| list_files(&directory.join(name)));
@@ -26,16 +38,10 @@ async fn advance_clock(cluster: &TestCluster, archive: &Archive, hour_count: u64
             file.set_modified(time - Duration::from_hours(hour_count)).unwrap();
         }
     }
-    let id = create_point(cluster, archive).await.get_summary().id;
-    wait_until("the point is merged", async || {
-        let points = archive.list_points().await.unwrap();
-        points.iter().any(|point| (point.summary.id, point.summary.tier) == (id, tier))
-    })
-    .await;
 }
 
 /// Waits until the archive knows every commit to be durable. That takes seconds, which are days here.
-async fn wait_until_declared(cluster: &TestCluster, archive: &Archive) {
+pub async fn wait_until_declared(cluster: &TestCluster, archive: &Archive) {
     wait_until("no archived record is undeclared", async || {
         tokio::time::sleep(Duration::from_millis(200)).await;
         let summary = create_point(cluster, archive).await.get_summary();
@@ -116,4 +122,64 @@ async fn points_are_merged_and_expire_and_deleted_data_is_gone_after_32_days() {
     // One for each day of `busy`, and one for each of `idle` and `edited`.
     let count_snapshots = || list_files(&get_directory(&archive).join("snapshots")).len();
     wait_until("the other snapshots are deleted", async || count_snapshots() == 31 + 2).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn archives_of_predecessors_expire_and_those_of_running_or_unrelated_clusters_stay() {
+    let (mut first, first_archive) = start_cluster(|options| options.shard_count = 2).await;
+    first.run_sql("room", &format!("CREATE TABLE t AS SELECT '{}' x;", SECRETS[0])).await;
+    let last_id = create_point(&first, &first_archive).await.get_summary().id;
+    let url = first_archive.get_url().to_string();
+    let start_beside = || {
+        start_cluster(|options| {
+            let url = url.as_str();
+            options.shard_count = 2;
+            options.archive = ArchiveSetting::Table(toml::toml! {
+                url = url
+                interval = "1h"
+            });
+        })
+    };
+    let recover = async |cluster: &TestCluster, source: &Archive| {
+        let source = format!("{url}/{}", source.get_cluster_id());
+        cluster.build_command(&["cluster", "recover", "--from", &source]).expect_success().await;
+    };
+    let ((mut second, second_archive), (third, third_archive), (mut other, other_archive)) =
+        tokio::join!(start_beside(), start_beside(), start_beside());
+    recover(&second, &first_archive).await;
+    create_point(&second, &second_archive).await;
+    recover(&third, &second_archive).await;
+    tokio::join!(first.stop(), second.stop(), other.stop());
+    add_age(&other_archive, 40 * 24);
+    let count_points = async |archive: &Archive| archive.list_points().await.unwrap().len();
+    // A merge begins only after the previous one's collection.
+    let run_collection = async || {
+        advance_clock(&third, &third_archive, 1, Tier::Hourly).await;
+        advance_clock(&third, &third_archive, 1, Tier::Hourly).await;
+    };
+
+    // The second cluster may still be running.
+    add_age(&first_archive, 29 * 24);
+    add_age(&second_archive, 11);
+    let point_counts = [count_points(&first_archive).await, count_points(&second_archive).await];
+    run_collection().await;
+    assert_eq!(
+        [count_points(&first_archive).await, count_points(&second_archive).await],
+        point_counts
+    );
+
+    add_age(&second_archive, 2);
+    run_collection().await;
+    assert_eq!([count_points(&first_archive).await, count_points(&second_archive).await], [1, 1]);
+    let id = "room".parse::<pagegate_protocol::DatabaseName>().unwrap().to_id();
+    let database = open_point(&first_archive, last_id).await.find_database(id).await;
+    database.unwrap().unwrap().write_file(&third.get_scratch_path("room.db")).await.unwrap();
+
+    add_age(&first_archive, 24);
+    run_collection().await;
+    assert!(!get_directory(&first_archive).exists() && contains_text(&second_archive, SECRETS[0]));
+    add_age(&second_archive, 30 * 24);
+    run_collection().await;
+    assert!(!get_directory(&second_archive).exists());
+    assert!(count_points(&other_archive).await >= 1);
 }

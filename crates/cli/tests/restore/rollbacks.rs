@@ -163,6 +163,11 @@ async fn restore_refuses_to_overwrite_commits_that_the_archive_has_damaged() {
     let restore = cluster.build_command(&["restore", "room", "--at", &point]);
     assert_eq!(restore.expect_failure("could not be undone").await, "");
     owner.confirm_ownership().await.unwrap();
+
+    // The command has marked the damage, so the next point has a new copy.
+    let undo_point = run_command(&cluster, &["restore", "room", "--at", &point]).await;
+    let shell = cluster.build_command(&["sql", "room", "--at", &undo_point]);
+    assert_eq!(shell.with_input("SELECT length(x) FROM t;").expect_success().await, "1000000\n");
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -372,7 +372,7 @@ impl Engine {
         }
         if outbox.may_remove_orphans && !self.orphan_names.is_empty() {
             tracing::warn!(
-                "the disk needs space and the peers have every shard; removing orphan-*"
+                "the peers have every shard; removing orphan-* for its space or for erasure"
             );
             self.is_removing = true;
             return Some((

@@ -58,10 +58,16 @@ impl Node {
                 && self.replica.is_waiting_for_disk_space();
         self.outbox.reports_full_disk = self.outbox.needs_disk_space
             && (self.lacks_space_for_chunks() || self.replica.is_voter_waiting_for_disk_space());
+    }
+
+    /// The files `orphan-*` hold deleted data too, so they go at the first erasure once nothing is missing.
+    pub(super) fn update_orphan_removal(&mut self, now: Duration) {
+        let needs_space = self.outbox.needs_disk_space;
         let has_source = |(_, condition): &(_, ShardCondition)| {
-            matches!(condition, ShardCondition::CatchingUp(_) | ShardCondition::Syncing)
+            needs_space
+                && matches!(condition, ShardCondition::CatchingUp(_) | ShardCondition::Syncing)
         };
-        self.outbox.may_remove_orphans = self.outbox.needs_disk_space
+        self.outbox.may_remove_orphans = (needs_space || self.is_erasure_due(None, now))
             && !self.engine.orphan_names.is_empty()
             && self.get_map().version > 0
             && self.replica.list_incomplete_shards().iter().all(has_source);

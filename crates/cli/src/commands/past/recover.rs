@@ -11,7 +11,9 @@ use anyhow::{Context, Result, bail, ensure};
 use futures_util::{StreamExt, TryStreamExt, stream};
 use pagegate::binding::import_verified_file;
 use pagegate::{Error, Host};
-use pagegate_archive::{Archive, ArchiveUrl, ArchivedDatabase, Point, PointSelector, Requirement};
+use pagegate_archive::{
+    Archive, ArchiveUrl, ArchivedDatabase, Point, PointId, PointSelector, Requirement,
+};
 use pagegate_controller::message::OperatorRequest;
 use pagegate_protocol::NamespaceId;
 use pagegate_protocol::access::{CredentialEntry, HostIdentity, Label, Recovery};
@@ -61,6 +63,9 @@ pub async fn recover_cluster(config_path: &Path, arguments: RecoverArguments) ->
     };
     let point = archive.find_point(&selector, Requirement::Consistent).await?;
     let id = point.get_summary().id;
+    if !matches!(selector, PointSelector::Id(_)) {
+        check_damage(&archive, id).await?;
+    }
     ensure!(
         point.get_map().access.recovery.is_none(),
         "point {id} is of a cluster that was still being recovered; use the archive of its source"
@@ -119,6 +124,21 @@ pub async fn recover_cluster(config_path: &Path, arguments: RecoverArguments) ->
         "recovered {database_count} databases from point {}",
         describe_point(&point)
     ))
+}
+
+/// Fails if the point `id` is known to be damaged. A recovery that has begun cannot select another.
+async fn check_damage(archive: &Archive, id: PointId) -> Result<()> {
+    let mut points = archive.list_points().await?;
+    points.retain(|point| point.summary.is_consistent && point.summary.id <= id);
+    let damaged = archive.find_damaged_points(&points).await?;
+    let intact = points.iter().zip(damaged).rfind(|(_, is_damaged)| !is_damaged);
+    match intact.map(|(point, _)| point.summary.id) {
+        Some(intact_id) if intact_id == id => Ok(()),
+        Some(intact_id) => bail!(
+            "point {id} is damaged; --at {intact_id} selects the last one before it that is not"
+        ),
+        None => bail!("point {id} and every earlier consistent one are damaged"),
+    }
 }
 
 /// Revokes the credential `host` if the lost cluster had, also after the recovered point. Every cluster

@@ -302,9 +302,14 @@ impl Restore {
             if let Some(present) = point.find_database(target.id).await?
                 && target.archived.as_ref().map(get_commit) != Some(get_commit(&present))
             {
-                downloads.verify_file(&present).await.context(
-                    "the restore could not be undone; use `export`, `export --at` and \
-                     `import --replace` instead",
+                let result = downloads.verify_file(&present).await;
+                if let Some(error) = result.as_ref().err().and_then(|it| it.downcast_ref()) {
+                    // Without the right to write, the scrub finds the damage later.
+                    drop(point.mark_damage(target.id, error).await);
+                }
+                result.context(
+                    "the restore could not be undone; repeat it, since the nodes archive a damaged \
+                     shard again",
                 )?;
             }
             progress.count_database();
@@ -353,7 +358,7 @@ impl Restore {
         loop {
             attempt_count += 1;
             let attempt = async {
-                let result = self.history.admin.take_point().await??;
+                let result = self.history.admin.take_point(false).await??;
                 attempt_count -= usize::from(result.is_catching_up);
                 let point = self.history.archive.open_point(&result.summary).await?;
                 if !result.summary.is_consistent && !self.prefixes.is_empty() {

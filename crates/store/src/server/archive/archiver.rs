@@ -117,9 +117,6 @@ impl Archiver {
                     assigned: assignment.shards[index].clone(),
                     state,
                 }),
-                Err(error) if error.is_damage() => {
-                    results[index] = ShardResult::Damaged(error.to_string())
-                }
                 Err(error) => results[index] = ShardResult::Failed(error.to_string()),
             }
         }
@@ -164,7 +161,12 @@ impl Archiver {
                             parent.get_or_init(|| self.archive.read_manifest(&summary)).await;
                         let parent = parent.as_ref().map_err(Clone::clone)?;
                         let layers = &parent.shards[assigned.shard.0 as usize].layers;
-                        ShardState::read(&self.archive, assigned, layers).await
+                        let result = ShardState::read(&self.archive, assigned, layers).await;
+                        // The next point then starts another chain.
+                        if let Err(error) = &result {
+                            self.archive.mark_damaged_chain(assigned.shard, layers, error).await?;
+                        }
+                        result
                     }
                 }
             }

@@ -1,36 +1,37 @@
-//! Takes the points, while this node leads the controller.
+//! Takes the points, while this node leads the controller or is that leader's delegate.
 //!
 //! Two leaders at once only make each other's points fail, since a point builds on one that was
 //! complete before its own pause, and its keys are its own.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::{Duration, Instant, SystemTime};
 
 use futures_util::future::join_all;
 use pagegate_archive::{
-    Coverage, Manifest, PointId, PointSummary, ShardManifest, StoredManifest, Tier,
-    UNSHARED_ARCHIVE,
+    Archive, ArchiveError, Coverage, Damage, DamageMarkers, Manifest, PointId, PointSummary,
+    ShardManifest, StoredManifest, Tier, UNSHARED_ARCHIVE,
 };
 use pagegate_protocol::{NodeId, ShardId};
-use parking_lot::Mutex;
 use tokio::sync::watch;
 
 use super::archiver::CATCHING_UP;
+use super::delegation::{delegate_points, renew_delegation};
 use super::maintenance::maintain_archive;
 use super::message::{
     AssignedShard, Assignment, Message, PointResult, Response, ShardResult, UNEXPECTED_RESPONSE,
 };
 use super::options::ArchiveOptions;
 use super::pause::{Pause, pause_nodes};
+use super::scrub::{scrub_parent, scrub_periodically};
 use super::service::CallError;
 use crate::server::Server;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
 /// After a point that failed or is not consistent. It doubles up to the interval.
 const MIN_RETRY_DELAY: Duration = Duration::from_secs(1);
-/// An archiver ends by itself soon after its time budget, unless one large database meets a slow bucket.
-const ASSIGNMENT_TIMEOUT: Duration = Duration::from_secs(600);
+/// How long damage is reported after it was found.
+const DAMAGE_REPORT_DURATION: Duration = Duration::from_hours(24);
 /// A node that has failed an assignment, as without a route to the bucket, gets none for this long if
 /// another member can take it.
 const AVOIDANCE_DURATION: Duration = Duration::from_mins(10);
@@ -39,23 +40,21 @@ const AVOIDANCE_DURATION: Duration = Duration::from_mins(10);
 const MIN_TIME_BUDGET: Duration = Duration::from_secs(5);
 const MAX_TIME_BUDGET: Duration = Duration::from_secs(45);
 
-/// The shards whose chains are damaged, so that their next layer must hold every database.
-pub(super) type DamagedShards = Mutex<BTreeSet<ShardId>>;
-
 /// Never returns.
 pub(super) async fn lead_when_elected(server: &Arc<Server>) {
     let Some(options) = &server.archive.options else { return std::future::pending().await };
-    let (damaged_shards, attempts) = (DamagedShards::default(), watch::Sender::new(false));
+    let attempts = watch::Sender::new(false);
     tokio::join!(
-        take_points(server, options, &damaged_shards, &attempts),
-        maintain_archive(server, options, &damaged_shards, attempts.subscribe()),
+        take_points(server, options, &attempts),
+        maintain_archive(server, options, attempts.subscribe()),
+        scrub_periodically(server, options),
+        renew_delegation(server),
     );
 }
 
 async fn take_points(
     server: &Arc<Server>,
     options: &ArchiveOptions,
-    damaged_shards: &DamagedShards,
     attempts: &watch::Sender<bool>,
 ) {
     let service = &server.archive;
@@ -65,9 +64,9 @@ async fn take_points(
         let _ = tokio::time::timeout(POLL_INTERVAL, service.point_request.notified()).await;
         let requests = std::mem::take(&mut *service.point_requests.lock());
         let start = Instant::now();
-        if !server.get_controller().is_leader() {
-            let reason = format!("node {} does not lead the controller", service.own_id);
-            requests.into_iter().for_each(|sender| drop(sender.send(Err(reason.clone()))));
+        if !server.leads_archive() {
+            let reason = format!("node {} does not take the points", service.own_id);
+            requests.into_iter().for_each(|it| drop(it.sender.send(Err(reason.clone()))));
             service.report.lock().consistent_time = None;
             continue;
         }
@@ -75,7 +74,11 @@ async fn take_points(
         if requests.is_empty() && start < due_time {
             continue;
         }
-        let result = take_point(server, options, !requests.is_empty(), damaged_shards).await;
+        let scrubs_parent = requests.iter().any(|request| request.scrubs_parent);
+        let result = match find_parent(server, scrubs_parent).await {
+            Ok(parent) => take_point(server, options, parent, !requests.is_empty()).await,
+            Err(reason) => Err(reason),
+        };
         let problem = result.as_ref().map_or_else(|it| Some(it.clone()), |it| it.problem.clone());
         let is_catching_up = result.as_ref().is_ok_and(|result| result.is_catching_up);
         (due_time, retry_delay) = match problem {
@@ -84,7 +87,7 @@ async fn take_points(
             Some(_) => (Instant::now() + retry_delay, (2 * retry_delay).min(options.interval)),
         };
         record_point(server, start, result.is_ok(), problem);
-        requests.into_iter().for_each(|sender| drop(sender.send(result.clone())));
+        requests.into_iter().for_each(|it| drop(it.sender.send(result.clone())));
         attempts.send_replace(result.is_ok());
     }
 }
@@ -113,29 +116,64 @@ fn record_ages(server: &Server, manifests: &[StoredManifest], now: SystemTime) {
     let is_consistent =
         |it: &&StoredManifest| it.summary.is_consistent && it.summary.tier == Tier::Minute;
     let newest_time = manifests.iter().rfind(is_consistent).and_then(convert_time);
+    report.newest_point = manifests.iter().rfind(is_consistent).map(|it| it.summary);
     report.consistent_time = report.consistent_time.into_iter().chain(newest_time).min();
+}
+
+/// What a point builds on.
+struct Parent {
+    archive: Archive,
+    probe_token: u64,
+    /// That of the newest manifest, which may be damaged.
+    sequence: u64,
+    manifest: Option<Manifest>,
+    markers: DamageMarkers,
+}
+
+/// No commit is paused for a bucket that is down or full.
+async fn find_parent(server: &Arc<Server>, scrubs_parent: bool) -> Result<Parent, String> {
+    let probe_token = rand::random();
+    let probe = async {
+        let archive = server.open_archive().await?;
+        let now = archive.write_probe(probe_token).await.map_err(|error| error.to_string())?;
+        Ok((archive, now))
+    };
+    let (archive, now) = match probe.await {
+        Ok(result) => result,
+        Err(reason) => {
+            delegate_points(server).await;
+            return Err(reason);
+        }
+    };
+    let read = async {
+        let manifests = archive.list_manifests().await?;
+        let sequence = manifests.last().map_or(0, |newest| newest.summary.id.sequence);
+        let last_seen = server.archive.report.lock().newest_point;
+        if let Some(summary) = last_seen.filter(|summary| summary.id.sequence > sequence) {
+            archive.mark_damage(Damage::Manifest(summary), "the newest point is missing").await?;
+        }
+        record_ages(server, &manifests, now);
+        let manifest = archive.read_parent(&manifests).await?;
+        if let Some(manifest) = manifest.as_ref().filter(|_| scrubs_parent) {
+            scrub_parent(server, &archive, manifest).await?;
+        }
+        let markers = archive.list_damage().await?;
+        let damage_count = markers.count_recent(DAMAGE_REPORT_DURATION, now);
+        server.archive.report.lock().recent_damage_count = damage_count;
+        Ok(Parent { archive, probe_token, sequence, manifest, markers })
+    };
+    read.await.map_err(|error: ArchiveError| error.to_string())
 }
 
 async fn take_point(
     server: &Arc<Server>,
     options: &ArchiveOptions,
+    Parent { archive, probe_token, sequence, manifest: parent, markers }: Parent,
     is_urgent: bool,
-    damaged_shards: &DamagedShards,
 ) -> Result<PointResult, String> {
-    let (archive, probe_token) = (server.open_archive().await?, rand::random());
-    // No commit is paused for a bucket that is down or full.
-    let prepare = async {
-        let now = archive.write_probe(probe_token).await?;
-        let manifests = archive.list_manifests().await?;
-        record_ages(server, &manifests, now);
-        let sequence = manifests.last().map_or(0, |newest| newest.summary.id.sequence) + 1;
-        archive.read_parent(&manifests).await.map(|parent| (sequence, parent))
-    };
-    let (sequence, parent) = prepare.await.map_err(|error| error.to_string())?;
-    let point = PointId::new(sequence, rand::random());
-
+    let point = PointId::new(sequence + 1, rand::random());
     let pause = pause_nodes(server).await;
-    let mut shards = build_parent_shards(&pause, parent.as_ref(), &damaged_shards.lock());
+    let mut shards = build_parent_shards(&pause, parent.as_ref(), &markers);
     let parent = parent.map(|parent| parent.summary);
     let budget = (options.interval * 3 / 4).clamp(MIN_TIME_BUDGET, MAX_TIME_BUDGET);
     let duration = if is_urgent { Duration::ZERO } else { budget.min(options.interval) * 2 / 3 };
@@ -148,7 +186,7 @@ async fn take_point(
         let ids: Vec<_> = shards.iter().map(|assigned| assigned.shard).collect();
         let message =
             Message::Archive(Assignment { point, probe_token, parent, duration, budget, shards });
-        let results = match server.call_while_responsive(node, message, ASSIGNMENT_TIMEOUT).await {
+        let results = match server.call_while_responsive(node, message).await {
             Ok(Response::Archived(results)) if results.len() == ids.len() => Ok(results),
             Ok(_) => Err(UNEXPECTED_RESPONSE.to_owned()),
             // Directories that are not shared must stay an error, or the leader's would get everything.
@@ -174,10 +212,6 @@ async fn take_point(
                 written_shards.push(id);
                 reason
             }
-            Some(ShardResult::Damaged(reason)) => {
-                damaged_shards.lock().insert(id);
-                Some(reason)
-            }
             Some(ShardResult::Failed(reason)) => Some(reason),
             None => Some("no recovered member has answered".to_owned()),
         };
@@ -198,10 +232,9 @@ async fn take_point(
     let summary = PointSummary::new(point, pause.decision_time, options.interval, is_consistent);
     let manifest = Manifest { summary, map: pause.map, shards };
     archive.write_manifest(&manifest).await.map_err(|error| error.to_string())?;
-    // A chain that starts at this point is not the one that was found damaged.
-    damaged_shards.lock().retain(|id| {
-        manifest.shards[id.0 as usize].layers.first().is_some_and(|first| first.point != point)
-    });
+    if is_consistent {
+        server.archive.report.lock().newest_point = Some(summary);
+    }
     let is_catching_up = problems.iter().any(|(_, reason)| reason == CATCHING_UP);
     Ok(PointResult { summary, problem, is_catching_up })
 }
@@ -210,14 +243,14 @@ async fn take_point(
 fn build_parent_shards(
     pause: &Pause,
     parent: Option<&Manifest>,
-    damaged_shards: &BTreeSet<ShardId>,
+    markers: &DamageMarkers,
 ) -> Vec<ShardManifest> {
     let build_shard = |id: ShardId| {
         // The logs of two histories cannot be compared.
         let parent = parent.filter(|parent| {
             parent.shards.len() == pause.map.shards.len()
                 && parent.map.get_config(id).history == pause.map.get_config(id).history
-                && !damaged_shards.contains(&id)
+                && !markers.is_chain_damaged(id, &parent.shards[id.0 as usize].layers)
         });
         let empty = || ShardManifest { layers: Vec::new(), coverage: Coverage::Outdated };
         parent.map_or_else(empty, |parent| parent.shards[id.0 as usize].clone())

@@ -1,34 +1,32 @@
 //! Merges points into hourly and daily ones, and deletes what has expired. The leader decides, and
 //! each node takes one shard at a time. This work uses only the bucket.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::HashMap;
 use std::sync::Arc;
 use std::time::{Duration, Instant, SystemTime};
 
-use futures_util::future::join_all;
-use pagegate_archive::{Archive, Manifest, PointId, PointSummary, Tier, WriterId, select_merge};
-use pagegate_protocol::ShardId;
-use parking_lot::Mutex;
+use pagegate_archive::{
+    Archive, ArchiveError, Manifest, PointId, PointSummary, Tier, WriterId, select_merge,
+};
+use pagegate_protocol::{ClusterId, ShardId};
 use tokio::sync::watch;
 
-use super::leader::DamagedShards;
+use super::distribution::distribute_calls;
 use super::message::{Message, Response, UNEXPECTED_RESPONSE};
 use super::options::ArchiveOptions;
-use super::service::CallError;
 use crate::server::Server;
 
-const SHARD_TIMEOUT: Duration = Duration::from_hours(2);
-/// A shard that fails on this many nodes is left for the next time.
-const MAX_ATTEMPT_COUNT: usize = 2;
 /// A collection follows each merge, and happens this often without one.
 const COLLECTION_INTERVAL: Duration = Duration::from_mins(75);
+/// A former cluster that has attempted a point within this time still runs, and expires its own points.
+const FORMER_CLUSTER_TIMEOUT: Duration = Duration::from_hours(12);
 
 /// What this process has collected.
 #[derive(Default)]
 struct Collections {
     last_time: Option<Instant>,
-    /// The oldest and the newest daily point at the last collection of snapshots.
-    daily_points: Option<(PointId, PointId)>,
+    /// For each archive, the oldest and the newest daily point at the last collection of snapshots.
+    daily_points: HashMap<ClusterId, (PointId, PointId)>,
 }
 
 /// Runs after each of the `attempts` to take a point, whose value says whether it was complete. It
@@ -36,15 +34,13 @@ struct Collections {
 pub(super) async fn maintain_archive(
     server: &Arc<Server>,
     options: &ArchiveOptions,
-    damaged_shards: &DamagedShards,
     mut attempts: watch::Receiver<bool>,
 ) {
     let mut collections = Collections::default();
     loop {
         attempts.changed().await.expect("the sender outlives this call");
         let has_new_point = *attempts.borrow_and_update();
-        let result =
-            maintain_once(server, options, damaged_shards, has_new_point, &mut collections).await;
+        let result = maintain_once(server, options, has_new_point, &mut collections).await;
         let mut report = server.archive.report.lock();
         match result {
             Ok(false) => {}
@@ -62,7 +58,6 @@ pub(super) async fn maintain_archive(
 async fn maintain_once(
     server: &Arc<Server>,
     options: &ArchiveOptions,
-    damaged_shards: &DamagedShards,
     has_new_point: bool,
     collections: &mut Collections,
 ) -> Result<bool, String> {
@@ -70,7 +65,7 @@ async fn maintain_once(
     let Ok(archive) = server.open_archive().await else { return Ok(false) };
     let Ok(manifests) = archive.list_manifests().await else { return Ok(false) };
     let Ok(Some(newest)) = archive.read_parent(&manifests).await else { return Ok(false) };
-    let Ok(now) = archive.read_probe_time().await else { return Ok(false) };
+    let Ok(Some(now)) = archive.find_probe_time().await else { return Ok(false) };
     // A merge into a bucket that takes no manifest would only leave garbage.
     let tier = select_merge(&manifests, &newest, now).filter(|_| has_new_point);
     let age = now.duration_since(manifests[0].completion_time).unwrap_or_default();
@@ -79,54 +74,55 @@ async fn maintain_once(
         return Ok(false);
     }
     let merge_result = match tier {
-        Some(tier) => merge_point(server, &archive, newest, tier, damaged_shards).await,
+        Some(tier) => merge_point(server, &archive, newest, tier).await,
         None => Ok(()),
     };
     collections.last_time = Some(Instant::now());
     let collection_result = collect_garbage(server, options, archive, now, collections).await;
-    merge_result.and(collection_result).map(|()| true)
+    let former_result = expire_former_archives(server, options, now, collections).await;
+    merge_result.and(collection_result).and(former_result).map(|()| true)
 }
 
-/// Has each of `messages` answered by some node.
-async fn distribute_calls(
+/// Applies the retention to the archives that this cluster's predecessors have at the same URL. The last
+/// points of each stay as long as a daily one.
+async fn expire_former_archives(
     server: &Arc<Server>,
-    messages: Vec<(ShardId, impl Fn() -> Message + Send)>,
-) -> BTreeMap<ShardId, Result<Response, String>> {
-    let describe = |(shard, _): &(ShardId, _)| (*shard, Err("no node has answered".to_owned()));
-    let results = &Mutex::new(messages.iter().map(describe).collect::<BTreeMap<_, _>>());
-    let mut remaining = VecDeque::from(messages);
+    options: &ArchiveOptions,
+    now: SystemTime,
+    collections: &mut Collections,
+) -> Result<(), String> {
+    let describe =
+        |error: ArchiveError| format!("cannot expire a former cluster's archive: {error}");
     let map = server.node.get_map();
-    let mut nodes: Vec<_> = map.nodes.iter().map(|node| node.id).collect();
-    for attempt in 1..=MAX_ATTEMPT_COUNT {
-        let (queue, failed) = (&Mutex::new(remaining), &Mutex::new(VecDeque::new()));
-        let work = |node| async move {
-            while server.get_controller().is_leader() {
-                let Some((shard, build_message)) = queue.lock().pop_front() else { break };
-                let result =
-                    server.call_while_responsive(node, build_message(), SHARD_TIMEOUT).await;
-                // A node that fails quickly would take every shard. In the last attempt, the shards
-                // that fail everywhere must not stop the nodes.
-                let must_stop = match &result {
-                    Err(CallError::Refused(_)) => attempt < MAX_ATTEMPT_COUNT,
-                    result => result.is_err(),
-                };
-                results.lock().insert(shard, result.map_err(|error| error.to_string()));
-                if must_stop {
-                    failed.lock().push_back((shard, build_message));
-                    return None;
-                }
-            }
-            Some(node)
-        };
-        let calls: Vec<_> = nodes.iter().copied().map(work).collect();
-        let working: Vec<_> = join_all(calls).await.into_iter().flatten().collect();
-        if !working.is_empty() {
-            nodes = working;
+    let (mut ids, mut archives) = (map.access.former_cluster_ids.clone(), Vec::new());
+    for index in 0.. {
+        let Some(&id) = ids.get(index) else { break };
+        let archive = server.open_archive_of(id).await?;
+        let Some(probe_time) = archive.find_probe_time().await.map_err(describe)? else { continue };
+        let age = now.duration_since(probe_time).unwrap_or_default();
+        if age < FORMER_CLUSTER_TIMEOUT || Some(id) == map.cluster_id {
+            continue;
         }
-        remaining = std::mem::take(&mut *queue.lock());
-        remaining.append(&mut failed.lock());
+        let manifests = archive.list_manifests().await.map_err(describe)?;
+        let newest = archive.read_parent(&manifests).await.map_err(describe)?;
+        for id in newest.iter().flat_map(|it| &it.map.access.former_cluster_ids) {
+            if !ids.contains(id) {
+                ids.push(*id);
+            }
+        }
+        archives.push((archive, age));
     }
-    std::mem::take(&mut *results.lock())
+    // An archive names its own predecessors, so those go first.
+    for (archive, age) in archives.into_iter().rev() {
+        if age < options.retention.daily {
+            collect_garbage(server, options, archive, now, collections).await?;
+        } else {
+            tracing::info!(cluster = %archive.get_cluster_id(), "a former cluster's archive expires");
+            let delete = async move { archive.delete_all().await.map_err(describe) };
+            server.archive.run_in_background(delete).await?;
+        }
+    }
+    Ok(())
 }
 
 /// Writes a second manifest of `manifest`'s point. A shard that fails keeps its chain. The point then
@@ -136,7 +132,6 @@ async fn merge_point(
     archive: &Archive,
     mut manifest: Manifest,
     tier: Tier,
-    damaged_shards: &DamagedShards,
 ) -> Result<(), String> {
     let sequence = manifest.summary.id.sequence;
     let mut messages = Vec::new();
@@ -157,16 +152,13 @@ async fn merge_point(
                 manifest.shards[shard.0 as usize].layers = layers;
                 continue;
             }
-            Ok(Response::Merged(Err(reason))) => {
-                damaged_shards.lock().insert(shard);
-                reason
-            }
+            Ok(Response::Merged(Err(reason))) => reason,
             Ok(_) => UNEXPECTED_RESPONSE.to_owned(),
             Err(reason) => reason,
         };
         problem.get_or_insert(format!("cannot merge the layers of shard {shard}: {reason}"));
     }
-    if !server.get_controller().is_leader() {
+    if !server.leads_archive() {
         return Err("the node has stopped leading during a merge".to_owned());
     }
     let tier = if problem.is_some() { Tier::Hourly } else { tier };
@@ -182,7 +174,7 @@ async fn collect_garbage(
     now: SystemTime,
     collections: &mut Collections,
 ) -> Result<(), String> {
-    let retention = options.retention;
+    let (retention, cluster_id) = (options.retention, archive.get_cluster_id());
     let expire = async move {
         let references = archive.expire_points(&retention, now).await?;
         archive.list_manifests().await.map(|manifests| (references, manifests))
@@ -193,10 +185,12 @@ async fn collect_garbage(
     let daily =
         manifests.iter().filter(|it| it.summary.tier == Tier::Daily).map(|it| it.summary.id);
     let daily_points = daily.clone().min().zip(daily.max());
-    let includes_snapshots = daily_points.is_none() || daily_points != collections.daily_points;
+    let includes_snapshots = daily_points.is_none()
+        || daily_points != collections.daily_points.get(&cluster_id).copied();
     let messages = references.into_iter().zip(0..).map(|(references, index)| {
         let shard = ShardId(index);
         (shard, move || Message::Collect {
+            cluster_id,
             shard,
             references: references.clone(),
             includes_snapshots,
@@ -205,6 +199,6 @@ async fn collect_garbage(
     for (shard, result) in distribute_calls(server, messages.collect()).await {
         result.map_err(|reason| format!("cannot delete the garbage of shard {shard}: {reason}"))?;
     }
-    collections.daily_points = daily_points;
+    collections.daily_points.extend(daily_points.map(|points| (cluster_id, points)));
     Ok(())
 }

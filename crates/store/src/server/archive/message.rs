@@ -2,17 +2,20 @@
 //! `Result<Response, String>`.
 
 use std::io;
+use std::num::NonZeroU32;
 use std::time::Duration;
 
 use bytes::Bytes;
 use pagegate_archive::{
-    ArchiveUrl, Coverage, LayerReference, PointId, PointSummary, ShardReferences, Tier, Version,
-    WriterId,
+    ArchiveUrl, Coverage, LayerReference, PointId, PointSummary, ScrubbedLayer, ShardReferences,
+    Tier, Version, WriterId,
 };
 use pagegate_engine::SliceCursor;
 use pagegate_protocol::admin::{AdminReply, AdminRequest};
 use pagegate_protocol::restore::Restore;
-use pagegate_protocol::{ClusterId, DatabaseId, ListPage, Role, ShardConfig, ShardId, codec};
+use pagegate_protocol::{
+    ClusterId, DatabaseId, ListPage, NodeId, Role, ShardConfig, ShardId, codec,
+};
 use pagegate_replication::points::{HeadRequest, PauseId, PauseReply, PausedMember, SavedLog};
 use pagegate_transport::RpcClient;
 use serde::{Deserialize, Serialize};
@@ -23,7 +26,16 @@ pub(super) enum Message {
     /// From an operator: `Status`.
     GetStatus,
     /// From an operator to the leader: `Point`.
-    CreatePoint,
+    CreatePoint {
+        scrubs_parent: bool,
+    },
+    /// From the controller's leader, which cannot reach the bucket.
+    WriteProbe,
+    /// From the same: the receiver takes the points for a few seconds.
+    Delegate {
+        leader: NodeId,
+        is_renewal: bool,
+    },
     /// From the leader while it waits. `is_urgent` ends the pacing of the current assignment.
     Ping {
         is_urgent: bool,
@@ -55,7 +67,16 @@ pub(super) enum Message {
         tier: Tier,
         writer: WriterId,
     },
+    Scrub {
+        shard: ShardId,
+        layers: Vec<ScrubbedLayer>,
+        mib_per_s: Option<NonZeroU32>,
+        /// After it, the remaining layers stay unread.
+        timeout: Option<Duration>,
+    },
     Collect {
+        /// This cluster or a predecessor.
+        cluster_id: ClusterId,
         shard: ShardId,
         references: ShardReferences,
         includes_snapshots: bool,
@@ -65,7 +86,7 @@ pub(super) enum Message {
 impl Message {
     pub fn is_permitted(&self, role: Role) -> bool {
         match self {
-            Self::GetStatus | Self::CreatePoint => role == Role::Admin,
+            Self::GetStatus | Self::CreatePoint { .. } => role == Role::Admin,
             _ => matches!(role, Role::Node(_)),
         }
     }
@@ -74,7 +95,7 @@ impl Message {
 #[derive(Debug, Serialize, Deserialize)]
 pub(super) enum Response {
     Done,
-    Status(ArchiveStatus),
+    Status(Box<ArchiveStatus>),
     Point(PointResult),
     Paused(PauseReply),
     /// Whether the node was still paused.
@@ -126,8 +147,6 @@ pub(super) enum ShardResult {
         reason: Option<String>,
     },
     Failed(String),
-    /// The parent's chain cannot be read, so the next point must start another.
-    Damaged(String),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -158,8 +177,12 @@ pub struct ArchiveStatus {
     pub url: Option<ArchiveUrl>,
     /// Whether this node takes the points.
     pub is_leader: bool,
-    /// On the leader, why its last point, merge or collection was incomplete.
+    /// On the leader, why its last point, merge, collection or scrub was incomplete.
     pub problem: Option<String>,
+    /// On the leader, the newest consistent point that it has seen.
+    pub newest_point: Option<PointSummary>,
+    /// On the leader, the layers and manifests that were found damaged within a day.
+    pub recent_damage_count: usize,
     /// Of the access table in the node's map.
     pub access_version: u32,
     pub restore: Option<Restore>,
@@ -191,14 +214,18 @@ pub(super) async fn exchange_message(
 /// `client` has the admin credential. The caller applies a timeout.
 pub async fn request_archive_status(client: &mut RpcClient) -> io::Result<ArchiveStatus> {
     match exchange_message(client, &Message::GetStatus).await?.map_err(io::Error::other)? {
-        Response::Status(status) => Ok(status),
+        Response::Status(status) => Ok(*status),
         _ => Err(io::Error::other(UNEXPECTED_RESPONSE)),
     }
 }
 
-/// Makes the leader take a point. The inner error is the leader's reason for having none.
-pub async fn request_point(client: &mut RpcClient) -> io::Result<Result<PointResult, String>> {
-    match exchange_message(client, &Message::CreatePoint).await? {
+/// Makes the leader take a point. The inner error is the leader's reason for having none. With
+/// `scrubs_parent`, the nodes first read for a few seconds the objects on which it will build.
+pub async fn request_point(
+    client: &mut RpcClient,
+    scrubs_parent: bool,
+) -> io::Result<Result<PointResult, String>> {
+    match exchange_message(client, &Message::CreatePoint { scrubs_parent }).await? {
         Ok(Response::Point(result)) => Ok(Ok(result)),
         Ok(_) => Err(io::Error::other(UNEXPECTED_RESPONSE)),
         Err(reason) => Ok(Err(reason)),

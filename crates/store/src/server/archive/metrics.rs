@@ -66,8 +66,10 @@ impl ArchiveService {
         ] {
             exposition.add_gauge(name, help, value.as_secs_f64());
         }
-        let help = "Whether the last merge or collection was incomplete";
-        let has_failed = report.maintenance_problem.is_some();
+        let help = "The layers and manifests that were found damaged or missing within a day";
+        exposition.add_gauge("archive_recent_damages", help, report.recent_damage_count as f64);
+        let help = "Whether the last merge, collection or scrub was incomplete";
+        let has_failed = report.maintenance_problem.is_some() || report.scrub_problem.is_some();
         exposition.add_gauge("archive_maintenance_error", help, f64::from(u8::from(has_failed)));
     }
 }

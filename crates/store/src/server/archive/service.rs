@@ -6,15 +6,16 @@ use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
-use pagegate_archive::Archive;
+use pagegate_archive::{Archive, PointSummary};
 use pagegate_engine::PinnedLog;
-use pagegate_protocol::{DatabaseId, NodeId, Position, Role, ShardId};
+use pagegate_protocol::{ClusterId, DatabaseId, NodeId, Position, Role, ShardId};
 use pagegate_transport::RpcClient;
 use parking_lot::Mutex;
 use tokio::runtime::{Builder, Handle, Runtime};
 use tokio::sync::{Notify, Semaphore, oneshot};
 use tokio::task::JoinSet;
 
+use super::delegation::Delegation;
 use super::message::{Message, PointResult, Response, exchange_message};
 use super::options::ArchiveOptions;
 use super::shard_state::ShardState;
@@ -38,10 +39,21 @@ pub(super) struct LeaderReport {
     pub oldest_time: Option<Instant>,
     pub point_problem: Option<String>,
     pub maintenance_problem: Option<String>,
+    pub scrub_problem: Option<String>,
+    /// The newest one that is consistent.
+    pub newest_point: Option<PointSummary>,
+    /// The markers of damage that are less than a day old.
+    pub recent_damage_count: usize,
     pub pause_duration: Duration,
     pub point_duration: Duration,
     pub point_count: u64,
     pub failure_count: u64,
+}
+
+/// An operator that waits for the leader's next point.
+pub(super) struct PointRequest {
+    pub sender: oneshot::Sender<Result<PointResult, String>>,
+    pub scrubs_parent: bool,
 }
 
 /// A pin between two slices, by database, head and `since`, with the time of its last use.
@@ -50,7 +62,8 @@ type OpenPins = HashMap<(DatabaseId, Position, Position), (Arc<PinnedLog>, Insta
 pub(in crate::server) struct ArchiveService {
     pub(super) own_id: NodeId,
     pub(super) options: Option<ArchiveOptions>,
-    archive: Mutex<Option<Archive>>,
+    /// This cluster's, and those of its predecessors.
+    archives: Mutex<HashMap<ClusterId, Archive>>,
     /// The runtime of all that takes the node's lock, or is part of a pause.
     general: Handle,
     /// Its threads have a low priority, and so never take that lock.
@@ -64,8 +77,8 @@ pub(in crate::server) struct ArchiveService {
     pub(super) is_urgent: AtomicBool,
     pub(super) written_bytes: AtomicU64,
     pub(super) erasure_overrun_s: AtomicU64,
-    /// The operators that wait for the leader's next point.
-    pub(super) point_requests: Mutex<Vec<oneshot::Sender<Result<PointResult, String>>>>,
+    pub(super) delegation: Mutex<Delegation>,
+    pub(super) point_requests: Mutex<Vec<PointRequest>>,
     pub(super) point_request: Notify,
     /// On the leader, the nodes that have failed a whole assignment, and when.
     pub(super) failed_archivers: Mutex<HashMap<NodeId, Instant>>,
@@ -94,7 +107,7 @@ impl ArchiveService {
         Self {
             own_id,
             options,
-            archive: Mutex::default(),
+            archives: Mutex::default(),
             general: Handle::current(),
             background: OnceLock::new(),
             idle_clients: Mutex::default(),
@@ -104,6 +117,7 @@ impl ArchiveService {
             is_urgent: AtomicBool::new(false),
             written_bytes: AtomicU64::new(0),
             erasure_overrun_s: AtomicU64::new(0),
+            delegation: Mutex::default(),
             point_requests: Mutex::default(),
             point_request: Notify::new(),
             failed_archivers: Mutex::default(),
@@ -131,20 +145,23 @@ impl ArchiveService {
 }
 
 impl Server {
-    /// It may block on a directory, or on the system's certificates.
     pub(super) async fn open_archive(&self) -> Result<Archive, String> {
-        if let Some(archive) = &*self.archive.archive.lock() {
+        self.open_archive_of(self.node.get_map().cluster_id.ok_or("the cluster has no id")?).await
+    }
+
+    /// It may block on a directory, or on the system's certificates.
+    pub(super) async fn open_archive_of(&self, cluster_id: ClusterId) -> Result<Archive, String> {
+        if let Some(archive) = self.archive.archives.lock().get(&cluster_id) {
             return Ok(archive.clone());
         }
         let url = self.archive.get_options()?.url.clone();
-        let server = self.this.upgrade().expect("a method's caller has a reference");
-        let open = move || {
-            let cluster_id = server.node.get_map().cluster_id.ok_or("the cluster has no id")?;
-            Archive::open_for_writing(&url, cluster_id).map_err(|error| error.to_string())
-        };
-        let result = self.archive.general.spawn_blocking(open).await;
+        let open = move || Archive::open_for_writing(&url, cluster_id).map_err(|it| it.to_string());
+        let result = tokio::time::timeout(CALL_TIMEOUT, self.archive.general.spawn_blocking(open));
+        let describe = |_| format!("the archive did not open within {CALL_TIMEOUT:?}");
+        let result = result.await.map_err(describe)?;
         let archive = result.map_err(|error| error.to_string())??;
-        Ok(self.archive.archive.lock().insert(archive).clone())
+        self.archive.archives.lock().insert(cluster_id, archive.clone());
+        Ok(archive)
     }
 
     async fn call_peer(
@@ -215,12 +232,12 @@ impl Server {
         })
     }
 
-    /// As [`Self::call_node`], for long work. It fails as soon as the node stops answering pings.
+    /// As [`Self::call_node`], for long work. It has no timeout, since each request to the bucket or to
+    /// a member has one. It fails as soon as the node stops answering pings.
     pub(super) async fn call_while_responsive(
         self: &Arc<Self>,
         node: NodeId,
         message: Message,
-        timeout: Duration,
     ) -> Result<Response, CallError> {
         let ping = async {
             loop {
@@ -231,7 +248,7 @@ impl Server {
         };
         tokio::select! {
             biased;
-            result = self.call_node(node, message, timeout) => result,
+            result = self.call_node(node, message, Duration::MAX) => result,
             result = ping => result,
         }
     }
