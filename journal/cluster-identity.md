@@ -68,7 +68,7 @@ Not modelled: the order of messages among running processes, moves of shards, an
 | Real `fcdbd0b` nodes: 4 nodes, 256 shards, 100 databases | The old release ran again after a standby, and after three nodes had stored a token. An upgrade during a drain took 0.8 s from the nodes' start, and every database was intact. |
 
 Of 34 reproductions of earlier cluster bugs, run through a wrapper that calls `cluster create`, 31 pass, one of them without its check of `start_marker`, which is gone.
-Three need an earlier npm package, and did not reach their checks. Three more need the binaries of `3c25492`, and were not run.
+Three need an earlier npm package, and did not reach their checks. Three more need the binaries of `3c25492`, and were not run. [All six passed later](recovery-procedures.md).
 
 Disks of release 0.1.0 have neither markers nor nonces, so the first upgrade took those of two foundings, and the model check lost a commit. Their logs do have the random nonces
 of generations. Each member with records must now share one of its 16 lowest with another member, or the command refuses. Excluding the odd disk instead was rejected: with one

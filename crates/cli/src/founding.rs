@@ -66,8 +66,9 @@ impl FoundingCommand {
         let config = ClusterConfig::from_file(config_path)?;
         if let (FoundingKind::Create, Some(id)) = (kind, config.cluster_id) {
             bail!(
-                "{config_path:?} already names cluster {id}; if its nodes report empty directories, \
-                 check the mounts"
+                "{config_path:?} already names cluster {id}, so its creation is complete; `pagegate \
+                 cluster wait-ready` waits for it. If its nodes report empty directories, check the \
+                 mounts"
             );
         }
         Ok(Self {

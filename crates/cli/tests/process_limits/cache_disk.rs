@@ -21,6 +21,8 @@ enum DiskFault {
     /// Delays each call, as a throttled volume does.
     Delay(Duration),
     Error(c_int),
+    /// Reads fail with `EIO`, while writes succeed, as they do into the kernel's cache.
+    ReadError,
 }
 
 /// The fault, and the directory whose files have it.
@@ -46,6 +48,7 @@ fn apply_fault(descriptor: c_int, may_wait: bool, call: impl FnOnce() -> libc::c
             }
             DiskFault::Hang | DiskFault::Delay(_) => libc::EAGAIN,
             DiskFault::Error(number) => number,
+            DiskFault::ReadError => libc::EIO,
         };
         // SAFETY: it points to this thread's `errno`.
         unsafe { *libc::__errno_location() = number };
@@ -64,9 +67,11 @@ unsafe extern "C" fn pwrite64(
     offset: i64,
 ) -> isize {
     // SAFETY: the arguments are the caller's.
-    apply_fault(file, true, || unsafe {
-        libc::syscall(libc::SYS_pwrite64, file, buffer, length, offset)
-    })
+    let call = || unsafe { libc::syscall(libc::SYS_pwrite64, file, buffer, length, offset) };
+    match find_fault(file) {
+        Some(DiskFault::ReadError) => call() as isize,
+        _ => apply_fault(file, true, call),
+    }
 }
 
 #[unsafe(no_mangle)]
@@ -273,6 +278,29 @@ async fn slow_cache_disk_changes_no_result() {
 #[tokio::test]
 async fn io_errors_of_the_cache_disk_change_no_result() {
     check_calls_and_drain(DiskFault::Error(libc::EIO)).await;
+}
+
+#[tokio::test]
+async fn unreadable_cache_disk_is_not_filled_again_at_each_miss() {
+    let _guard = begin_test().await;
+    let (cluster, disk) = (TestCluster::start().await, CacheDisk::create());
+    let host = disk.connect_host(&cluster).await;
+    let db = create_room(&host).await;
+    disk.set_fault(Some(DiskFault::ReadError));
+    increment_versions(&db).await;
+    assert_eq!(sum_versions(&db).await, ROW_COUNT);
+    let (fetched_count, page_count) = (host.get_statistics().fetched_page_count, ROW_COUNT / 4);
+    assert!(
+        fetched_count < 8 * page_count as u64,
+        "two scans of {page_count} pages fetched {fetched_count}"
+    );
+    wait_for_log("cannot read from cache_directory").await;
+
+    disk.set_fault(None);
+    let is_local = async || pagegate::binding::request_lease(&db).await.unwrap().pin_if_local();
+    wait_until("the background copy is complete", is_local).await;
+    cluster.inject_fault(None, Fault::Stall(UNTIL_CLEARED)).await;
+    assert_eq!(sum_versions(&db).await, ROW_COUNT);
 }
 
 #[tokio::test]
