@@ -19,6 +19,11 @@ const SEGMENTS_PER_CHECKPOINT: u64 = 8;
 const MAX_FREE_SEGMENT_COUNT: u64 = 3 * SEGMENTS_PER_CHECKPOINT + 2;
 /// On a low disk, the frames that checkpoints have covered take about this share of the reserve.
 const RESERVE_PER_LOW_DISK_SEGMENT: u64 = 16;
+/// A segment grows by this much when a frame of up to [`MAX_SMALL_FRAME_BYTES`] passes its end. The next
+/// frames then overwrite zeros: the fsync of a longer file also writes its metadata, which takes half as
+/// long again and up to three more operations of the device. See `journal/small-groups.md`.
+const GROWTH_BYTES: u64 = 256 << 10;
+const MAX_SMALL_FRAME_BYTES: u64 = GROWTH_BYTES / 16;
 
 struct FreeSegment {
     number: u64,
@@ -40,6 +45,10 @@ pub struct WalWriter {
     recorded_lsn: u64,
     /// The file of `root.open_extent`.
     segment: Option<Arc<DataFile>>,
+    /// The length of `segment`.
+    segment_length: u64,
+    /// As of the last [`Self::trim`].
+    is_disk_low: bool,
     /// The segments that `root` does not list.
     free_segments: VecDeque<FreeSegment>,
     next_number: u64,
@@ -61,6 +70,7 @@ impl WalWriter {
             root.open_extent = Some(Extent { segment_number, start_nonce, start, end: start });
             Arc::new(file)
         });
+        let segment_length = segment.as_ref().map_or(Ok(0), |file| file.get_length())?;
         let names = directory.list()?;
         let numbers = names.iter().filter_map(|name| parse_file_number(name, SEGMENT_PREFIX));
         let numbers: BTreeSet<_> = numbers.filter(|number| *number <= MAX_COUNTER).collect();
@@ -75,6 +85,8 @@ impl WalWriter {
             is_root_dirty: true,
             recorded_lsn: 0,
             segment,
+            segment_length,
+            is_disk_low: false,
             free_segments: VecDeque::new(),
             next_number: numbers.union(&used).last().map_or(0, |number| number + 1),
             retired_number: 0,
@@ -137,10 +149,17 @@ impl WalWriter {
             body_checksum: compute_checksum(&frame[HEADER_BYTES..]),
         };
         frame[..HEADER_BYTES].copy_from_slice(&header.encode());
-        frame.resize(length.next_multiple_of(BLOCK_BYTES), 0);
-        let result = segment.write_all_at(frame, extent.end.offset);
+        let offset = extent.end.offset;
+        let mut end = header.compute_end(offset).offset;
+        if end > self.segment_length && end - offset <= MAX_SMALL_FRAME_BYTES && !self.is_disk_low {
+            let growth_end = offset + GROWTH_BYTES.min(self.low_disk_segment_bytes);
+            end = end.max(growth_end.min(self.segment_bytes).next_multiple_of(BLOCK_BYTES as u64));
+        }
+        frame.resize((end - offset) as usize, 0);
+        let result = segment.write_all_at(frame, offset);
         frame.truncate(length);
         result?;
+        self.segment_length = self.segment_length.max(end);
         if !has_bug(Bug::AcknowledgeBeforeFsync) {
             segment.sync()?;
         }
@@ -149,19 +168,19 @@ impl WalWriter {
     }
 
     fn open_next_segment(&mut self, first_lsn: u64) -> Result<(), StorageError> {
-        let (segment_number, file) = loop {
+        let (segment_number, file, length) = loop {
             let index = self.free_segments.iter().position(|it| it.number >= self.retired_number);
             let Some((index, number)) = index.map(|it| (it, self.free_segments[it].number)) else {
                 let file = self.directory.create_direct(&format_segment_name(self.next_number))?;
                 self.directory.sync()?;
                 self.next_number += 1;
-                break (self.next_number - 1, file);
+                break (self.next_number - 1, file, 0);
             };
             match self.directory.open_direct(&format_segment_name(number)) {
                 Ok(file) => {
                     count_branch("wal: segment recycled");
-                    self.free_segments.remove(index);
-                    break (number, file);
+                    let segment = self.free_segments.remove(index).expect("it was found above");
+                    break (number, file, segment.length);
                 }
                 Err(StorageError::Damaged(error)) => {
                     tracing::warn!(error, "an unused WAL segment is skipped");
@@ -173,7 +192,8 @@ impl WalWriter {
         let start = Cursor { offset: 0, lsn: first_lsn, checksum: self.get_end().checksum };
         let extent = Extent { segment_number, start_nonce: self.start_nonce, start, end: start };
         self.root.closed_extents.extend(self.root.open_extent.replace(extent));
-        (self.segment, self.is_root_dirty) = (Some(Arc::new(file)), true);
+        (self.segment, self.segment_length) = (Some(Arc::new(file)), length);
+        self.is_root_dirty = true;
         Ok(())
     }
 
@@ -216,6 +236,7 @@ impl WalWriter {
 
     /// Drops the extents below `checkpoint_lsn`, the start of a durable checkpoint's anchor.
     pub fn trim(&mut self, checkpoint_lsn: u64, is_disk_low: bool) -> Result<(), StorageError> {
+        self.is_disk_low = is_disk_low;
         let is_retired = self.is_open_segment_retired(checkpoint_lsn);
         if checkpoint_lsn > self.root.trimmed_lsn || is_retired {
             self.root.trimmed_lsn = self.root.trimmed_lsn.max(checkpoint_lsn);
