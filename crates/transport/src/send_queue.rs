@@ -2,8 +2,9 @@
 
 use std::collections::VecDeque;
 use std::io;
-use std::pin::pin;
+use std::pin::{Pin, pin};
 use std::sync::{Arc, OnceLock};
+use std::task::{Context, Poll, Waker};
 
 use bytes::Bytes;
 use parking_lot::Mutex;
@@ -32,8 +33,21 @@ pub struct SendQueue(Arc<Shared>);
 struct Shared {
     limit_bytes: usize,
     state: Mutex<State>,
+    /// It is locked before `state`.
+    writer: Mutex<WriterState>,
     writer_wakeup: Notify,
     offload_runtime: OnceLock<Handle>,
+}
+
+/// The writer of [`SendQueue::write_to`], which [`SendQueue::write_or_push`] can use too.
+#[derive(Default)]
+enum WriterState {
+    /// `write_to` uses it, or is not running.
+    #[default]
+    Absent,
+    Idle(FrameWriter),
+    /// A write of `write_or_push` that `write_to` must finish.
+    Writing(Pin<Box<dyn Future<Output = io::Result<FrameWriter>> + Send>>),
 }
 
 #[derive(Default)]
@@ -50,6 +64,7 @@ impl SendQueue {
         Self(Arc::new(Shared {
             limit_bytes,
             state: Mutex::default(),
+            writer: Mutex::default(),
             writer_wakeup: Notify::new(),
             offload_runtime: OnceLock::new(),
         }))
@@ -66,6 +81,38 @@ impl SendQueue {
     /// queue accepts a push above its limit.
     pub fn push(&self, messages: &[u8]) -> bool {
         self.push_with(messages.len(), |frame| frame.push_bytes(messages))
+    }
+
+    /// As [`Self::push`] on an accepted connection. If the queue is idle, the calling thread encrypts and
+    /// writes small `messages` itself, which costs less than waking the task. It never waits for the socket.
+    pub fn write_or_push(&self, messages: Vec<u8>) -> bool {
+        let is_small = (1..MIN_OFFLOADED_FRAME_BYTES).contains(&messages.len());
+        let is_idle = || {
+            let state = self.0.state.lock();
+            state.frames.is_empty() && !state.is_closed
+        };
+        let mut slot = self.0.writer.lock();
+        let mut writer = match std::mem::take(&mut *slot) {
+            WriterState::Idle(writer) if is_small && is_idle() => writer,
+            other => {
+                *slot = other;
+                return self.push(&messages);
+            }
+        };
+        let mut write = Box::pin(async move {
+            writer.advertise_interval().await?;
+            writer.write_frame(&messages).await?;
+            Ok(writer)
+        });
+        *slot = match write.as_mut().poll(&mut Context::from_waker(Waker::noop())) {
+            Poll::Ready(Ok(writer)) => WriterState::Idle(writer),
+            Poll::Ready(error) => WriterState::Writing(Box::pin(std::future::ready(error))),
+            Poll::Pending => WriterState::Writing(write),
+        };
+        if matches!(*slot, WriterState::Writing(_)) {
+            self.0.writer_wakeup.notify_one();
+        }
+        true
     }
 
     /// As [`Self::push`], without copying the payloads. It leaves `messages` empty.
@@ -114,15 +161,13 @@ impl SendQueue {
     /// also writes the heartbeats, without which a `Link` replaces the connection.
     pub async fn write_to(&self, mut writer: FrameWriter) -> io::Result<()> {
         let _guard = DiscardGuard(self);
+        let mut heartbeat = pin!(writer.wait_for_heartbeat());
         loop {
-            let mut heartbeat = pin!(writer.wait_for_heartbeat());
-            loop {
-                let frame = tokio::select! {
-                    biased;
-                    frame = self.pop_frame() => frame,
-                    () = &mut heartbeat => break,
-                };
-                let Some(mut frame) = frame else { return Ok(()) };
+            let (frame, is_closed) = {
+                let mut state = self.0.state.lock();
+                (state.frames.pop_front(), state.is_closed)
+            };
+            if let Some(mut frame) = frame {
                 writer.advertise_interval().await?;
                 (writer, frame) = self.write_buffer(writer, frame).await?;
                 let interval = writer.get_frame_interval();
@@ -131,8 +176,27 @@ impl SendQueue {
                 if is_paced {
                     tokio::time::sleep(interval).await;
                 }
+                continue;
             }
-            writer.write_frame(&[]).await?;
+            if is_closed {
+                return Ok(());
+            }
+            *self.0.writer.lock() = WriterState::Idle(writer);
+            let needs_heartbeat = tokio::select! {
+                biased;
+                () = self.0.writer_wakeup.notified() => false,
+                () = &mut heartbeat => true,
+            };
+            let state = std::mem::take(&mut *self.0.writer.lock());
+            writer = match state {
+                WriterState::Idle(writer) => writer,
+                WriterState::Writing(write) => write.await?,
+                WriterState::Absent => unreachable!("one write_to runs at a time"),
+            };
+            if needs_heartbeat {
+                writer.write_frame(&[]).await?;
+                heartbeat.set(writer.wait_for_heartbeat());
+            }
         }
     }
 
@@ -179,6 +243,7 @@ impl SendQueue {
 
     /// Closes the queue and frees its contents. No `write_to` is running.
     pub(crate) fn discard(&self) {
+        *self.0.writer.lock() = WriterState::Absent;
         *self.0.state.lock() = State { is_closed: true, ..State::default() };
     }
 

@@ -29,13 +29,13 @@ const MAX_RESERVED_DESCRIPTOR_COUNT: u64 = 2048;
 const MIN_DESCRIPTOR_LIMIT: u64 = 128;
 
 impl Server {
-    /// Queues encoded messages. They are dropped if the connection is gone; senders retry.
-    pub(super) fn send_frame(&self, destination: Destination, frame: &[u8]) {
+    /// Sends encoded messages. They are dropped if the connection is gone; senders retry.
+    pub(super) fn send_frame(&self, destination: Destination, frame: Vec<u8>) {
         match destination {
-            Destination::Connection(id) => self.replies.push(id, frame),
+            Destination::Connection(id) => self.replies.write_or_push(id, frame),
             Destination::Peer(peer) if self.faults.is_partitioned(Role::Node(peer)) => {}
             Destination::Peer(peer) => {
-                _ = self.peers.read().get(&peer).map(|link| link.send(frame))
+                _ = self.peers.read().get(&peer).map(|link| link.send(&frame))
             }
         }
     }

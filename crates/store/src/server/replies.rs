@@ -98,6 +98,14 @@ impl ReplyQueues {
         }
     }
 
+    /// As [`Self::push`], with [`SendQueue::write_or_push`].
+    pub fn write_or_push(&self, id: ConnectionId, frame: Vec<u8>) {
+        let byte_count = frame.len();
+        if self.find(id).is_some_and(|queue| queue.frames.write_or_push(frame)) {
+            self.total_bytes.fetch_add(byte_count, Relaxed);
+        }
+    }
+
     pub fn reserve_bytes(&self, queue: &Arc<ReplyQueue>, bytes: usize) -> Reservation {
         queue.reserved_bytes.fetch_add(bytes, Relaxed);
         self.total_bytes.fetch_add(bytes, Relaxed);

@@ -146,3 +146,54 @@ async fn queue_joins_pushes_in_order_and_never_splits_one() {
     assert!(!queue.push(b"after close"));
     assert_eq!(queue.get_queued_bytes(), 0);
 }
+
+/// The reader pauses, so that some writes find the socket full and the task has to finish them.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn writes_on_the_calling_thread_keep_their_order_among_pushes() {
+    const MESSAGE_COUNT: u32 = 3000;
+    let (writer, mut reader) = create_pipe().await;
+    let queue = SendQueue::new(usize::MAX);
+    let build_message = |index: u32| vec![index as u8; 1 << (index % 18)];
+    let producer = std::thread::spawn({
+        let queue = queue.clone();
+        move || {
+            for index in 0..MESSAGE_COUNT {
+                let message = build_message(index);
+                assert!(if index % 7 == 0 {
+                    queue.push(&message)
+                } else {
+                    queue.write_or_push(message)
+                });
+                while index % 3 == 0 && queue.get_queued_bytes() > 0 {
+                    std::thread::yield_now();
+                }
+            }
+            queue.close();
+        }
+    });
+    let read_bytes = async {
+        let mut bytes = Vec::new();
+        tokio::time::sleep(Duration::from_millis(300)).await;
+        while let Some(frame) = reader.read_frame().await.unwrap() {
+            bytes.extend_from_slice(&frame);
+        }
+        bytes
+    };
+    let (result, bytes) = tokio::join!(queue.write_to(writer), read_bytes);
+    result.unwrap();
+    producer.join().unwrap();
+    assert!(bytes.into_iter().eq((0..MESSAGE_COUNT).flat_map(build_message)));
+    assert!(!queue.write_or_push(b"after close".to_vec()));
+}
+
+#[tokio::test]
+async fn an_idle_queue_is_written_without_its_task() {
+    let (writer, mut reader) = create_pipe().await;
+    let queue = SendQueue::new(usize::MAX);
+    let mut task = Box::pin(queue.write_to(writer));
+    assert!(tokio::time::timeout(Duration::from_millis(1), &mut task).await.is_err());
+    assert!(queue.write_or_push(b"reply".to_vec()));
+    assert_eq!(reader.read_frame().await.unwrap().unwrap(), &b"reply"[..]);
+    drop(task);
+    assert_eq!(reader.read_frame().await.unwrap(), None);
+}
