@@ -1,17 +1,17 @@
 //! The node's output gate: every message waits for the fsync of the changes before it.
 
+mod messages;
+
 use std::collections::{BTreeMap, VecDeque};
 
-use pagegate_protocol::{DatabaseId, NodeId, Record, Reply, Request, ShardId, codec};
+use pagegate_protocol::{Ack, DatabaseId, NodeId, Record, Reply, Request, ShardId, codec};
 use pagegate_replication::replica::{
     Change, ConnectionId, CopyTask, ReadTask, ReplicaOutput, WalReference,
 };
-use serde::Serialize;
 
+use self::messages::Messages;
 use crate::wal::{HEADER_BYTES, SlotTable, compute_frame_charge, encode_change};
 
-/// The size after which a destination's next message starts another frame.
-const FRAME_BYTES: usize = 256 << 10;
 /// The size of the open group at which the node takes only hosts' small requests.
 const MAX_GROUP_BYTES: usize = 16 << 20;
 /// The size at which it takes none. It holds a second of peak load, while the disk stalls.
@@ -39,26 +39,13 @@ pub struct Group {
     pub is_disk_low: bool,
     /// The version of the map that is durable with this group.
     pub map_version: u64,
-    messages: BTreeMap<Destination, Vec<Vec<u8>>>,
-    message_bytes: usize,
+    messages: Messages,
 }
 
 impl Group {
     /// Removes the encoded messages, in frames that are in order for each destination.
-    pub fn take_messages(&mut self) -> impl Iterator<Item = (Destination, Vec<u8>)> + use<> {
-        let messages = std::mem::take(&mut self.messages).into_iter();
-        messages.flat_map(|(to, frames)| frames.into_iter().map(move |frame| (to, frame)))
-    }
-
-    fn add_message(&mut self, destination: Destination, message: &impl Serialize) {
-        let frames = self.messages.entry(destination).or_default();
-        if frames.last().is_none_or(|frame| frame.len() >= FRAME_BYTES) {
-            frames.push(Vec::with_capacity(2048));
-        }
-        let frame = frames.last_mut().expect("pushed above");
-        let length = frame.len();
-        codec::encode_into(message, frame);
-        self.message_bytes += frame.len() - length;
+    pub fn take_messages(&mut self, send: impl FnMut(Destination, Vec<u8>)) {
+        self.messages.take_frames(send);
     }
 }
 
@@ -66,7 +53,8 @@ impl Group {
 #[derive(Debug, Default)]
 pub struct Outbox {
     open: Group,
-    spare_frame: Vec<u8>,
+    /// An empty group, whose buffers the next one uses.
+    spare: Group,
     slots: SlotTable,
     pub next_lsn: u64,
     /// The changes below this LSN are fsynced.
@@ -115,12 +103,12 @@ impl Outbox {
     }
 
     pub fn has_output(&self) -> bool {
-        self.open.entry_count > 0 || self.open.message_bytes > 0
+        self.open.entry_count > 0 || self.open.messages.count_bytes() > 0
     }
 
     /// Returns the size of the open group's entries and messages.
     pub fn count_open_bytes(&self) -> usize {
-        self.open.frame.len() + self.open.message_bytes
+        self.open.frame.len() + self.open.messages.count_bytes()
     }
 
     pub fn is_group_full(&self) -> bool {
@@ -164,7 +152,7 @@ impl Outbox {
 
     /// Moves the entries and messages of `other` to the end of the open group.
     pub fn append_output(&mut self, other: &mut Self) {
-        let Group { frame, entry_count, messages, message_bytes, .. } = &mut other.open;
+        let Group { frame, entry_count, messages, .. } = &mut other.open;
         if *entry_count > 0 {
             if self.open.entry_count == 0 {
                 std::mem::swap(&mut self.open.frame, frame);
@@ -176,21 +164,11 @@ impl Outbox {
             self.next_lsn += u64::from(*entry_count);
             self.open.entry_count += std::mem::take(entry_count);
         }
-        self.open.message_bytes += std::mem::take(message_bytes);
-        for (destination, frames) in std::mem::take(messages) {
-            let own_frames = self.open.messages.entry(destination).or_default();
-            for frame in frames {
-                match own_frames.last_mut().filter(|last| last.len() + frame.len() <= FRAME_BYTES) {
-                    Some(last) => last.extend_from_slice(&frame),
-                    None => own_frames.push(frame),
-                }
-            }
-        }
+        self.open.messages.append_messages(messages);
     }
 
     pub fn take_group(&mut self) -> Group {
-        let frame = std::mem::take(&mut self.spare_frame);
-        let mut group = std::mem::replace(&mut self.open, Group { frame, ..Group::default() });
+        let mut group = std::mem::replace(&mut self.open, std::mem::take(&mut self.spare));
         group.first_lsn = self.next_lsn - u64::from(group.entry_count);
         self.wal_offset += compute_frame_charge(group.frame.len(), group.entry_count);
         group
@@ -201,7 +179,7 @@ impl Outbox {
         self.unsynced_repairs.retain(|_, end_lsn| *end_lsn > self.durable_lsn);
         if group.frame.capacity() <= 4 * MAX_GROUP_BYTES {
             group.frame.clear();
-            self.spare_frame = group.frame;
+            self.spare = Group { frame: group.frame, messages: group.messages, ..Group::default() };
         }
     }
 }
@@ -220,14 +198,23 @@ impl ReplicaOutput for Outbox {
         self.add_entry(|slots, frame| slots.encode_batch(log, record, durable_index, frame))
     }
 
+    #[inline]
     fn send_reply(&mut self, connection: ConnectionId, reply: &Reply) {
-        if !(self.drops_acks && matches!(reply, Reply::Ack { .. })) {
-            self.open.add_message(Destination::Connection(connection), reply);
+        let (messages, destination) =
+            (&mut self.open.messages, Destination::Connection(connection));
+        match *reply {
+            Reply::Ack { .. } if self.drops_acks => {}
+            Reply::Ack { nonce, head, incarnations } => {
+                let ack = Ack { nonce, head, incarnations };
+                messages.add_message(destination, |bytes| ack.encode_into(bytes));
+            }
+            _ => messages.add_message(destination, |bytes| codec::encode_into(reply, bytes)),
         }
     }
 
     fn send_request(&mut self, node: NodeId, request: &Request) {
-        self.open.add_message(Destination::Peer(node), request);
+        let encode = |bytes: &mut _| codec::encode_into(request, bytes);
+        self.open.messages.add_message(Destination::Peer(node), encode);
     }
 
     fn start_read(&mut self, task: ReadTask) {

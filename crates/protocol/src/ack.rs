@@ -1,6 +1,7 @@
-//! Decodes `Reply::Ack` without building a `Reply`. A host handles three for each commit, and moving
-//! that large enum through the generic decoder cost more than counting them.
+//! Encodes and decodes `Reply::Ack` without the generic codec. Each commit has three, and moving that
+//! large enum through the decoder cost a host more than counting them.
 
+use crate::codec::encode_varint;
 use crate::{Incarnations, Position, SLOT_COUNT};
 
 /// The variant index of `Reply::Ack`.
@@ -15,6 +16,17 @@ pub struct Ack {
 }
 
 impl Ack {
+    /// Appends the encoding of the `Reply::Ack` to `output`.
+    #[inline]
+    pub fn encode_into(&self, output: &mut Vec<u8>) {
+        output.push(TAG);
+        output.extend_from_slice(&self.nonce.to_le_bytes());
+        encode_varint(self.head.index, output);
+        output.extend_from_slice(&self.head.hash.to_le_bytes());
+        encode_varint(self.incarnations.config_epoch.into(), output);
+        self.incarnations.slots.iter().for_each(|slot| encode_varint((*slot).into(), output));
+    }
+
     /// Decodes the reply at the front of `input` and advances `input` past it, if it is a well-formed
     /// acknowledgement. Otherwise `input` is left for `codec::decode_next`.
     #[inline]

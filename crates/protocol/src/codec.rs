@@ -21,6 +21,16 @@ pub fn encode_into(value: &impl Serialize, output: &mut Vec<u8>) {
     postcard::to_extend(value, output).expect("every protocol type is serializable");
 }
 
+/// As [`encode_into`] for an unsigned integer, in a fraction of the time.
+#[inline]
+pub fn encode_varint(mut value: u64, output: &mut Vec<u8>) {
+    while value >= 0x80 {
+        output.push(value as u8 | 0x80);
+        value >>= 7;
+    }
+    output.push(value as u8);
+}
+
 /// Returns the encoding of `value`.
 pub fn encode(value: &impl Serialize) -> Vec<u8> {
     let mut output = Vec::new();
@@ -29,6 +39,7 @@ pub fn encode(value: &impl Serialize) -> Vec<u8> {
 }
 
 /// Decodes one value from the front of `input` and advances `input` past it.
+#[inline]
 pub fn decode_next<T: DeserializeOwned>(input: &mut &[u8]) -> Result<T, DecodeError> {
     let (value, remainder) =
         postcard::take_from_bytes(input).map_err(|error| DecodeError(error.to_string()))?;

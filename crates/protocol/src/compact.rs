@@ -13,7 +13,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::codec::{self, DecodeError};
-use crate::{DatabaseId, Generation, PAGE_SIZE, Position, Record, RecordKind, Request};
+use crate::{DatabaseId, Generation, PAGE_SIZE, Position, Record, RecordKind, Request, cpu_cache};
 
 /// These replace the variant index of a [`Request`].
 const BATCH_TAG: u8 = 0x7f;
@@ -22,6 +22,8 @@ const CHUNK_TAG: u8 = 0x7d;
 /// up to the maximum, whenever a forgotten generation has been used again.
 const MIN_GENERATION_COUNT: usize = 16384;
 const MAX_GENERATION_COUNT: usize = 1 << 20;
+/// The short appends whose generations are looked up together, so that their cache misses overlap.
+const PREFETCH_COUNT: usize = 64;
 
 /// The integers of an appended batch that both the short `Append` and the WAL's short entry store.
 /// The encoding is a part of the wire format and of the disk format.
@@ -137,6 +139,25 @@ pub struct RequestDecoder {
     /// The generations at which `recent` replaces `older`, unless that is below the minimum.
     capacity: usize,
     has_missed: bool,
+    /// The next short appends whose generations are in the CPU's cache.
+    prefetched_count: usize,
+}
+
+/// With its patches.
+type ShortAppend<'a> = (RecordKind, Header, &'a [u8]);
+
+/// Decodes the message at the front of `input` and advances `input` past it, if it has the short form.
+#[inline]
+fn decode_short_append<'a>(input: &mut &'a [u8]) -> Result<Option<ShortAppend<'a>>, DecodeError> {
+    let Some((&tag @ (BATCH_TAG | CHUNK_TAG), remainder)) = input.split_first() else {
+        return Ok(None);
+    };
+    *input = remainder;
+    let kind = if tag == BATCH_TAG { RecordKind::Batch } else { RecordKind::Chunk };
+    let header: Header = codec::decode_next(input)?;
+    let patches = input.split_off(..header.patch_length as usize);
+    let patches = patches.ok_or_else(|| DecodeError::new("a patch list exceeds its frame"))?;
+    Ok(Some((kind, header, patches)))
 }
 
 impl RequestDecoder {
@@ -147,14 +168,11 @@ impl RequestDecoder {
         frame: &Bytes,
         input: &mut &[u8],
     ) -> Result<Decoded, DecodeError> {
-        let request = if let Some((&tag @ (BATCH_TAG | CHUNK_TAG), remainder)) = input.split_first()
-        {
-            *input = remainder;
-            let kind = if tag == BATCH_TAG { RecordKind::Batch } else { RecordKind::Chunk };
-            let header: Header = codec::decode_next(input)?;
-            let patches = input.split_off(..header.patch_length as usize);
-            let patches =
-                patches.ok_or_else(|| DecodeError::new("a patch list exceeds its frame"))?;
+        if self.prefetched_count == 0 {
+            self.prefetch_generations(input);
+        }
+        let request = if let Some((kind, header, patches)) = decode_short_append(input)? {
+            self.prefetched_count = self.prefetched_count.saturating_sub(1);
             let Some((database, generation)) = self.find_generation(header.nonce) else {
                 self.has_missed |= !self.older.is_empty();
                 return Ok(Decoded::UnknownGeneration { nonce: header.nonce });
@@ -181,6 +199,17 @@ impl RequestDecoder {
             request
         };
         Ok(Decoded::Request(request))
+    }
+
+    fn prefetch_generations(&mut self, mut input: &[u8]) {
+        let mut nonces = [0; PREFETCH_COUNT];
+        for nonce in &mut nonces {
+            let Ok(Some((_, header, _))) = decode_short_append(&mut input) else { break };
+            *nonce = header.nonce;
+            self.prefetched_count += 1;
+        }
+        let nonces = nonces[..self.prefetched_count].iter();
+        nonces.filter_map(|nonce| self.recent.get(nonce)).for_each(cpu_cache::prefetch);
     }
 
     fn find_generation(&mut self, nonce: u64) -> Option<(DatabaseId, Generation)> {

@@ -125,7 +125,7 @@ proptest! {
     })]
 
     #[test]
-    fn the_decoder_of_acknowledgements_agrees_with_the_generic_one(
+    fn the_codec_of_acknowledgements_agrees_with_the_generic_one(
         (nonce, index, hash) in any::<(u64, u64, u64)>(),
         (config_epoch, slots) in any::<(u32, [u32; 4])>(),
         shift in 0..32_u32,
@@ -134,6 +134,9 @@ proptest! {
         let head = Position { index: index >> (2 * shift), hash };
         let incarnations = Incarnations { config_epoch: config_epoch >> shift, slots: slots.map(|slot| slot >> shift) };
         let mut bytes = codec::encode(&(Reply::Ack { nonce, head, incarnations }, 0_u8));
+        let mut own_bytes = Vec::new();
+        Ack { nonce, head, incarnations }.encode_into(&mut own_bytes);
+        prop_assert_eq!(&own_bytes, &bytes[..bytes.len() - 1]);
         let is_changed = bytes.get_mut(offset).map(|byte| *byte = changed_byte).is_some();
         let (mut input, mut expected_input) = (&bytes[..], &bytes[..]);
         match Ack::decode_next(&mut input) {

@@ -150,7 +150,7 @@ impl CommitLoop {
             unreachable!("the driver takes a group before it commits one");
         };
         if has_bug(Bug::SendBeforeWrite) {
-            group.take_messages().for_each(|(destination, frame)| send(destination, frame));
+            group.take_messages(&mut send);
         }
         match self.write_group(&mut group) {
             Ok(()) => {}
@@ -160,7 +160,7 @@ impl CommitLoop {
             }
             Err(error) => return Err(error),
         }
-        group.take_messages().for_each(|(destination, frame)| send(destination, frame));
+        group.take_messages(send);
         let interval = (GROUP_INTERVAL_PER_ENTRY * group.entry_count).min(MAX_GROUP_INTERVAL);
         self.state = State::Committed(group);
         Ok(interval)

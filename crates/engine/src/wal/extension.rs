@@ -71,14 +71,14 @@ impl SlotTable {
         if has_slot && reference.head == record.previous && commit_count < MAX_COMMIT_COUNT {
             let is_resized = record.file_size != reference.file_size;
             let durable_lag = record.previous.index.wrapping_sub(durable_index);
-            push_varint(FIRST_SLOT_TAG + slot, frame);
-            push_varint(durable_lag, frame);
-            push_varint(commit_count << 1 | u64::from(is_resized), frame);
+            codec::encode_varint(FIRST_SLOT_TAG + slot, frame);
+            codec::encode_varint(durable_lag, frame);
+            codec::encode_varint(commit_count << 1 | u64::from(is_resized), frame);
             if is_resized {
-                push_varint(record.file_size, frame);
+                codec::encode_varint(record.file_size, frame);
             }
             frame.extend_from_slice(&(record.hash as u32).to_le_bytes());
-            push_varint(record.patches.len() as u64, frame);
+            codec::encode_varint(record.patches.len() as u64, frame);
             frame.extend_from_slice(&record.patches);
         } else {
             encode_definition(slot, database, record, durable_index, frame);
@@ -87,16 +87,6 @@ impl SlotTable {
         *reference =
             WalReference { number, head: record.get_position(), commit_sequence, file_size };
     }
-}
-
-/// As `codec::encode_into`, which takes several times as long for a small number.
-#[inline]
-fn push_varint(mut value: u64, output: &mut Vec<u8>) {
-    while value >= 0x80 {
-        output.push(value as u8 | 0x80);
-        value >>= 7;
-    }
-    output.push(value as u8);
 }
 
 /// An extension, before its slot is looked up.

@@ -3,9 +3,10 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
+use foldhash::HashMap;
 use pagegate_protocol::{
-    ClusterMap, DatabaseId, Generation, LogState, MapDifference, NodeId, PageSelection, Position,
-    Record, Reply, Request, ShardId, Snapshot, Transfer,
+    ClusterMap, DatabaseId, Generation, Incarnations, LogState, MapDifference, NodeId,
+    PageSelection, Position, Record, Reply, Request, ShardId, Snapshot, Transfer,
 };
 use serde::{Deserialize, Serialize};
 
@@ -59,6 +60,11 @@ pub struct WalReference {
     pub commit_sequence: u64,
     pub file_size: u64,
 }
+
+/// The epoch and the vote of each shard that a partition has used, since it was lent. The replica
+/// cannot change meanwhile, and its own tables take several cache misses for each request.
+#[derive(Debug, Default)]
+pub struct VoteCache(pub(super) HashMap<ShardId, (u32, Option<Incarnations>)>);
 
 /// The pages of a database at one head: `patch_groups` applied in order on the pages that the
 /// store holds for the copy `copy_number`, if it holds any.

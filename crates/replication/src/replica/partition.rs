@@ -7,7 +7,7 @@
 
 use pagegate_protocol::{DatabaseId, RecordKind, Request, cpu_cache};
 
-use super::{ConnectionId, LogChange, LogPartition, Replica, ReplicaOutput};
+use super::{ConnectionId, LogChange, LogPartition, Replica, ReplicaOutput, VoteCache};
 use crate::instrumentation::count_branch;
 
 impl LogPartition {
@@ -17,8 +17,11 @@ impl LogPartition {
             Request::Append { database, .. } => self.get(database),
             _ => None,
         });
-        databases.clone().for_each(cpu_cache::prefetch);
-        databases.for_each(|database| database.log.prefetch_tail());
+        // In a short loop, the cache misses of many lookups overlap.
+        let mut found = Vec::with_capacity(requests.len());
+        found.extend(databases);
+        found.iter().for_each(|database| cpu_cache::prefetch(*database));
+        found.iter().for_each(|database| database.log.prefetch_tail());
     }
 }
 
@@ -46,7 +49,7 @@ impl Replica {
     /// returns the request, and has no effect.
     pub fn handle_in_partition(
         &self,
-        partition: &mut LogPartition,
+        (partition, votes): (&mut LogPartition, &mut VoteCache),
         connection: ConnectionId,
         request: Request,
         output: &mut impl ReplicaOutput,
@@ -61,8 +64,11 @@ impl Replica {
             _ => return Some(request),
         };
         let shard = self.map.get_shard(id);
-        let vote = self.shards.get(&shard).and_then(|shard| shard.get_vote());
-        let is_current = vote.is_some() && self.map.get_config(shard).epoch == config_epoch;
+        let (own_epoch, vote) = *votes.0.entry(shard).or_insert_with(|| {
+            let vote = self.shards.get(&shard).and_then(|shard| shard.get_vote());
+            (self.map.get_config(shard).epoch, vote)
+        });
+        let is_current = vote.is_some() && own_epoch == config_epoch;
         let database = partition.get_mut(&id).filter(|database| {
             is_current
                 && database.is_owned_by(connection, generation)

@@ -6,7 +6,9 @@ use std::time::Duration;
 
 use pagegate_engine::Outbox;
 use pagegate_protocol::{DatabaseId, Request, Role};
-use pagegate_replication::replica::{ConnectionId, LogPartition, Replica, ReplicaOutput};
+use pagegate_replication::replica::{
+    ConnectionId, LogPartition, Replica, ReplicaOutput, VoteCache,
+};
 
 use super::Node;
 use super::credit::CreditShare;
@@ -37,7 +39,7 @@ impl DerefMut for SharedReplica {
 
 /// Handles and removes the longest prefix of `requests` that changes nothing but `logs`.
 fn apply_in_partition(
-    (replica, logs): (&Replica, &mut LogPartition),
+    (replica, logs, votes): (&Replica, &mut LogPartition, &mut VoteCache),
     credit_share: CreditShare,
     connection: ConnectionId,
     requests: &mut Vec<Request>,
@@ -50,7 +52,7 @@ fn apply_in_partition(
             outbox.send_reply(connection, &credit_share.build_reply(sequence));
             None
         }
-        _ => replica.handle_in_partition(logs, connection, request, outbox),
+        _ => replica.handle_in_partition((logs, votes), connection, request, outbox),
     });
     let remainder: Vec<_> = declined.into_iter().chain(remainder).collect();
     requests.extend(remainder);
@@ -67,6 +69,7 @@ fn find_written_log(request: &Request) -> Option<DatabaseId> {
 pub(crate) struct LentPartition {
     replica: Arc<Replica>,
     logs: LogPartition,
+    votes: VoteCache,
     credit_share: CreditShare,
 }
 
@@ -78,7 +81,7 @@ impl LentPartition {
         requests: &mut Vec<Request>,
         outbox: &mut Outbox,
     ) {
-        let state = (&*self.replica, &mut self.logs);
+        let state = (&*self.replica, &mut self.logs, &mut self.votes);
         apply_in_partition(state, self.credit_share, connection, requests, outbox);
     }
 }
@@ -88,7 +91,12 @@ impl Node {
     pub(crate) fn lend_partitions(&mut self) -> [LentPartition; PARTITION_COUNT] {
         let logs = std::array::from_fn(|index| self.replica.lend_partition(index));
         let credit_share = self.compute_credit_share();
-        logs.map(|logs| LentPartition { replica: self.replica.0.clone(), logs, credit_share })
+        logs.map(|logs| LentPartition {
+            replica: self.replica.0.clone(),
+            logs,
+            votes: VoteCache::default(),
+            credit_share,
+        })
     }
 
     /// Takes back the result of [`Self::lend_partitions`].
@@ -126,7 +134,7 @@ impl Node {
         if requests.first().and_then(find_written_log).is_some() && !self.is_disk_low() {
             let (mut logs, share) =
                 (self.replica.lend_partition(index), self.compute_credit_share());
-            let state = (&*self.replica, &mut logs);
+            let state = (&*self.replica, &mut logs, &mut VoteCache::default());
             apply_in_partition(state, share, connection, requests, &mut self.outbox);
             self.replica.return_partition(index, logs);
         }
