@@ -9,6 +9,7 @@
 //! hash is checked, and pages are read back at the end.
 
 use std::collections::VecDeque;
+use std::future::poll_fn;
 use std::path::PathBuf;
 use std::sync::Barrier;
 use std::time::{Duration, Instant};
@@ -22,7 +23,7 @@ use pagegate_protocol::{
     DatabaseId, DatabaseName, Generation, NodeId, NodeInfo, PAGE_SIZE, PageSelection, Position,
     Record, RecordKind, Reply, Request, Role, StartFormat, codec, compact, compute_checksum, patch,
 };
-use pagegate_transport::{ClusterConfig, Connector, FrameReader, FrameWriter};
+use pagegate_transport::{ClusterConfig, Connector, FrameReader, FrameWriter, PreciseTimer};
 use rand::{RngExt, SeedableRng};
 
 const PAGE_COUNT: u32 = 256;
@@ -117,30 +118,46 @@ impl Load<'_> {
                 None if self.pending.len() > pending_limit => self.reader.expect_frame().await,
                 None => return Ok(()),
             };
-            let (frame, now) = (frame?, Instant::now());
-            for reply in codec::decode_all(&frame) {
-                let (index, expected, time) =
-                    self.pending.pop_front().context("a surplus reply")?;
-                match reply? {
-                    Reply::Ack { head, .. } if head == expected => {}
-                    reply => bail!("expected an acknowledgement of {expected:?}, found {reply:?}"),
-                }
-                self.databases[index].durable_index = expected.index;
-                self.latencies_us.push((now - time).as_micros() as u32);
-            }
+            self.handle_replies(&frame?)?;
         }
     }
 
+    fn handle_replies(&mut self, frame: &[u8]) -> Result<()> {
+        let now = Instant::now();
+        for reply in codec::decode_all(frame) {
+            let (index, expected, time) = self.pending.pop_front().context("a surplus reply")?;
+            match reply? {
+                Reply::Ack { head, .. } if head == expected => {}
+                reply => bail!("expected an acknowledgement of {expected:?}, found {reply:?}"),
+            }
+            self.databases[index].durable_index = expected.index;
+            self.latencies_us.push((now - time).as_micros() as u32);
+        }
+        Ok(())
+    }
+
+    async fn handle_replies_until(&mut self, end: Instant, timer: &mut PreciseTimer) -> Result<()> {
+        while Instant::now() < end {
+            tokio::select! {
+                frame = self.reader.expect_frame() => self.handle_replies(&frame?)?,
+                result = poll_fn(|context| timer.poll_deadline(context, end)) => result?,
+            }
+        }
+        Ok(())
+    }
+
     async fn send_commits(&mut self, options: &Options) -> Result<()> {
-        let (start, mut sent_count) = (Instant::now(), 0);
-        let mut due_time = start;
+        // Hosts do not send in step.
+        let offset = Duration::from_micros(rand::random_range(0..=options.frame_interval_us));
+        let (start, mut sent_count) = (Instant::now() + offset, 0);
+        let (mut due_time, mut timer) = (start, PreciseTimer::new()?);
         while due_time < start + Duration::from_secs(options.duration_s) {
             let (count, pending_limit) = if options.rate == 0 {
                 due_time = Instant::now();
                 (FRAME_LENGTH, WINDOW_LENGTH)
             } else {
                 due_time += Duration::from_micros(options.frame_interval_us);
-                std::thread::sleep(due_time.saturating_duration_since(Instant::now()));
+                self.handle_replies_until(due_time, &mut timer).await?;
                 let due_count = (due_time - start).as_secs_f64() * options.rate as f64;
                 (due_count as u64 / options.connections as u64 - sent_count, usize::MAX)
             };
@@ -275,7 +292,7 @@ fn main() -> Result<()> {
         status.disk_read_count + status.disk_write_count + status.disk_sync_count
     };
     println!(
-        "{:.0} appends/s, {:.2} us of node CPU each, acknowledgement p50 {:.1} ms, p99 {:.1} ms, \
+        "{:.0} appends/s, {:.2} us of node CPU each, acknowledgement p50 {:.2} ms, p99 {:.2} ms, \
          {:.0} disk calls/s, {} checkpoints, longest read pause {} ms",
         count / elapsed_s,
         (after.cpu_time_us - before.cpu_time_us) as f64 / count,
