@@ -26,8 +26,8 @@ const RETURN_STEP_COUNT: u32 = 4;
 const RETURN_BACKOFF_FACTOR: u32 = 8;
 const MAX_RETURN_FACTOR: u32 = 120;
 /// If more than one in this many nodes of a zone or of the cluster is slow, the load is the cause.
-/// So relief adds at most a third to the load of the others.
-const SLOW_NODE_DIVISOR: usize = 4;
+/// So relief adds at most a seventh to the load of the others.
+const SLOW_NODE_DIVISOR: usize = 8;
 /// A member that is behind mostly in databases that are being loaded gets this many timeouts.
 const LOAD_TIMEOUT_FACTOR: u32 = 20;
 /// One peer's report may be due to the link between the two.
@@ -217,9 +217,15 @@ impl LagDetector {
         for id in statuses.values().flat_map(|status| &status.slow_peers) {
             *reporter_counts.entry(*id).or_default() += 1;
         }
-        for (id, status) in statuses {
-            let sample =
-                Sample::new(map, (*id, status), reporter_counts.get(id).copied().unwrap_or(0));
+        let take_sample = |(id, status): (&NodeId, _)| {
+            Sample::new(map, (*id, status), reporter_counts.get(id).copied().unwrap_or(0))
+        };
+        let samples: Vec<_> = statuses.iter().map(take_sample).collect();
+        // A load that most of the lag is due to also slows the nodes that keep up with it.
+        let loading_count = samples.iter().filter(|sample| sample.is_loading).count();
+        let is_loading = 2 * loading_count > samples.iter().filter(|it| it.work > 0).count().max(2);
+        for ((id, status), mut sample) in statuses.iter().zip(samples) {
+            sample.is_loading |= is_loading;
             if !sample.is_behind() && !self.episodes.contains_key(id) {
                 continue;
             }
@@ -313,6 +319,11 @@ impl LagDetector {
     /// Returns whether node `id` is neither slow nor behind in a shard of its own.
     pub fn is_keeping_up(&self, id: NodeId) -> bool {
         !self.is_slow(id) && self.episodes.get(&id).is_none_or(|it| !it.time_since_behind.is_zero())
+    }
+
+    /// Returns the time for which node `id` has been behind since it last kept up.
+    pub fn get_time_behind(&self, id: NodeId) -> Duration {
+        self.episodes.get(&id).map_or(Duration::ZERO, |it| it.time_behind - it.time_loading)
     }
 
     /// Returns whether the peers of node `id` find it slow, which concerns all of its shards.

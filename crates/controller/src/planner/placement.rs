@@ -1,6 +1,7 @@
 //! Begins the moves towards the target placement, as far as their nodes are ready and free. Those of
 //! one [`MoveReason`] wait while a more urgent one has work.
 
+use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 
 use pagegate_protocol::{ClusterMap, NodeId, ShardConfig, ShardId};
@@ -15,6 +16,9 @@ use super::target::TargetPlacement;
 /// A lagging node gives away at most one in this many of its replicas at once, since it may keep up
 /// with the others.
 const RELIEF_DIVISOR: u32 = 8;
+/// One in this many nodes is relieved at once. Each copy adds load to three nodes, which on a busy
+/// cluster makes further ones lag.
+const NODES_PER_RELIEF: usize = 64;
 
 #[derive(Clone, Copy)]
 struct Move {
@@ -75,9 +79,12 @@ pub(super) fn begin_replacements(
         }
     }
     let Context { loads, .. } = context;
-    for Move { shard, leaving, joining, .. } in
-        moves.into_iter().filter(|it| it.reason == top_reason)
-    {
+    moves.retain(|it| it.reason == top_reason);
+    if top_reason == MoveReason::Lagging {
+        let relieved_ids = select_relieved_ids(&moves, &leaving_counts, target, observations);
+        moves.retain(|it| relieved_ids.contains(&it.leaving));
+    }
+    for Move { shard, leaving, joining, .. } in moves {
         let members = map.get_members(shard).map(|id| if id == leaving { joining } else { id });
         let is_free = |id| change_counts.get(&id).unwrap_or(&0) < &observations.moves.get_limit(id);
         let leaving_count = leaving_counts.entry(leaving).or_default();
@@ -96,6 +103,25 @@ pub(super) fn begin_replacements(
         Obstacle::NoSource => BlockReason::NoSource { node, shard_count },
     };
     obstacles.into_iter().map(describe).collect()
+}
+
+/// Returns the lagging nodes whose `moves` may begin: those with moves in progress, and then those that
+/// have been behind the longest.
+fn select_relieved_ids(
+    moves: &[Move],
+    leaving_counts: &BTreeMap<NodeId, u32>,
+    TargetPlacement { roles, .. }: &TargetPlacement,
+    observations: &Observations,
+) -> Vec<NodeId> {
+    let begun_ids = leaving_counts.keys().copied();
+    let begun_ids = begun_ids.filter(|id| roles.get_move_reason(*id) == MoveReason::Lagging);
+    let ids: BTreeSet<_> = begun_ids.chain(moves.iter().map(|it| it.leaving)).collect();
+    let mut ids = Vec::from_iter(ids);
+    ids.sort_by_key(|id| {
+        Reverse((leaving_counts.contains_key(id), observations.lag.get_time_behind(*id)))
+    });
+    ids.truncate(roles.by_node.len().div_ceil(NODES_PER_RELIEF));
+    ids
 }
 
 struct Context<'a> {

@@ -1,5 +1,7 @@
 //! Members that answer every poll, and stay behind their peers.
 
+use std::collections::BTreeSet;
+
 use pagegate_controller::planner::{BlockReason, Health};
 use pagegate_protocol::{NodeId, ShardId};
 
@@ -89,6 +91,35 @@ fn relief_continues_at_once_if_the_member_falls_behind_again() {
     assert!(fleet.get_load(SLOW_ID) <= 12);
     run_with_capacity(&mut fleet, &[SLOW_ID], 64, 150);
     assert_eq!(fleet.get_load(SLOW_ID), 32);
+}
+
+/// On a busy cluster a copy makes its nodes fall behind too.
+#[test]
+fn few_nodes_of_a_large_cluster_are_relieved_at_once_and_none_if_many_lag() {
+    for (slow_count, expected_count) in [(6, 2), (15, 0)] {
+        let mut fleet = Fleet::new(96, 3, 1024, 1);
+        let slow_ids: Vec<_> = (0..slow_count).map(|index| NodeId(5 * index)).collect();
+        let mut max_count = 0;
+        for _ in 0..60 {
+            run_with_capacity(&mut fleet, &slow_ids, 0, 1);
+            let replacements = fleet.map.shards.iter().filter_map(|config| config.replacement);
+            max_count = max_count.max(BTreeSet::from_iter(replacements.map(|it| it.leaving)).len());
+        }
+        assert_eq!(max_count, expected_count, "{slow_count} slow nodes");
+    }
+}
+
+#[test]
+fn lag_in_imports_of_other_nodes_excuses_a_slow_one() {
+    let mut fleet = Fleet::new(48, 3, 256, 1);
+    fleet.edit_status = |id, it| {
+        it.loading_database_count = 10 * it.incomplete_shards.len() as u32;
+        it.slow_peers.extend([7, 8].contains(&id.0).then_some(SLOW_ID));
+    };
+    run_with_capacity(&mut fleet, &[NodeId(1), NodeId(2)], 0, 120);
+    assert!(fleet.copies.is_empty());
+    run_with_capacity(&mut fleet, &[], 0, 40);
+    assert!(!fleet.copies.is_empty());
 }
 
 #[test]
