@@ -65,7 +65,7 @@ impl Payload {
         matches!(
             self,
             Self::Request(
-                Request::GetMap { .. } | Request::InstallMap(_) | Request::ReportSilentNodes(_)
+                Request::GetMap { .. } | Request::InstallMap(_) | Request::ReportSilentNodes { .. }
             ) | Self::Reply(Reply::Map(_) | Reply::MapVersion(_) | Reply::EarlierConfig { .. })
         )
     }

@@ -234,6 +234,8 @@ pub struct NodeStatus {
     pub silent_peers: Vec<(NodeId, Duration)>,
     /// The nodes from which a host has recently received no acknowledgement, as it told this node.
     pub nodes_silent_for_hosts: Vec<NodeId>,
+    /// The shards in which that host's commits wait for those nodes.
+    pub shards_stalled_for_hosts: Vec<ShardId>,
     /// The members that answer this node's comparisons of logs much later than another member does.
     pub slow_peers: Vec<NodeId>,
     /// The lagging databases that are being imported or filled, in the shards of which it is a member.

@@ -78,7 +78,7 @@ impl Grant {
                 self.confine_id(database);
                 Senders::Writers
             }
-            Request::ReportSilentNodes(_) => Senders::Writers,
+            Request::ReportSilentNodes { .. } => Senders::Writers,
             Request::Query { database, .. } => {
                 self.confine_id(database);
                 Senders::All

@@ -82,6 +82,9 @@ impl ClusterHealth {
             .collect();
         let silent_for_hosts: BTreeSet<_> =
             reports.iter().flat_map(|(_, status)| &status.nodes_silent_for_hosts).collect();
+        // Two members may be silent for two different hosts, each of which has its quorum.
+        let stalled_shards: BTreeSet<_> =
+            reports.iter().flat_map(|(_, status)| &status.shards_stalled_for_hosts).collect();
         let recovering_replicas: BTreeSet<_> = (reports.iter())
             .flat_map(|(node, status)| status.recovering_shards.iter().map(|id| (*node, *id)))
             .collect();
@@ -104,7 +107,7 @@ impl ClusterHealth {
                 let Ok(status) = get_status(**node) else { return false };
                 !status.is_refusing_writes
                     && !status.is_disk_stalled()
-                    && !silent_for_hosts.contains(*node)
+                    && !(silent_for_hosts.contains(*node) && stalled_shards.contains(&shard))
                     && status.find_condition(shard).is_none_or(ShardCondition::is_voting)
             };
             let is_intact = |node: &&NodeId| {

@@ -180,8 +180,12 @@ pub enum Request {
         token: u64,
         position: Position,
     },
-    /// From a host: these nodes have acknowledged none of its records for a second. It has no reply.
-    ReportSilentNodes(Vec<NodeId>),
+    /// From a host: `nodes` have acknowledged none of its records for a second, and commits to
+    /// `stalled_shards` wait for them. It has no reply.
+    ReportSilentNodes {
+        nodes: Vec<NodeId>,
+        stalled_shards: Vec<ShardId>,
+    },
     /// Reads without a promise. Answered by `Changes` or `Unavailable`. `nonce` is 0 unless it is
     /// part of an open.
     ReadChanges {

@@ -41,6 +41,10 @@ fn member_counts_only_if_it_makes_progress_for_its_disk_peers_and_hosts() {
     let cut_from_peer =
         NodeStatus { silent_peers: vec![(NodeId(0), Duration::from_secs(3))], ..healthy.clone() };
     let told_by_host = NodeStatus { nodes_silent_for_hosts: vec![NodeId(0)], ..healthy.clone() };
+    let told_of_stall =
+        NodeStatus { shards_stalled_for_hosts: vec![ShardId(0)], ..told_by_host.clone() };
+    let told_by_other_host =
+        NodeStatus { nodes_silent_for_hosts: vec![NodeId(1)], ..healthy.clone() };
     for (statuses, expected_reason, is_available) in [
         ([&full, &healthy, &healthy], "node 0: full", true),
         ([&full, &full, &healthy], ": full", false),
@@ -52,7 +56,8 @@ fn member_counts_only_if_it_makes_progress_for_its_disk_peers_and_hosts() {
             true,
         ),
         ([&healthy, &told_by_host, &healthy], "node 0: no reply reaches a host", true),
-        ([&healthy, &told_by_host, &full], "node 2: full", false),
+        ([&healthy, &told_of_stall, &full], "node 2: full", false),
+        ([&told_by_other_host, &told_by_host, &healthy], ": no reply reaches a host", true),
     ] {
         let statuses = (0..).map(NodeId).zip(statuses.map(|status| Ok(status.clone()))).collect();
         let health = ClusterHealth::from_statuses(&map, &statuses, |_, _, _| true);

@@ -178,7 +178,7 @@ fn build_requests() -> Vec<Request> {
         Request::GetMap { known_version: 25 },
         Request::InstallMap(build_map()),
         Request::UpdateMap(build_map_difference()),
-        Request::ReportSilentNodes(vec![NodeId(12)]),
+        Request::ReportSilentNodes { nodes: vec![NodeId(12)], stalled_shards: vec![ShardId(61)] },
         Request::ReadChanges {
             database,
             config_epoch,
@@ -216,6 +216,7 @@ fn build_status() -> NodeStatus {
         is_refusing_writes: true,
         silent_peers: vec![(NodeId(20), Duration::from_secs(21))],
         nodes_silent_for_hosts: vec![NodeId(22)],
+        shards_stalled_for_hosts: vec![ShardId(62)],
         slow_peers: vec![NodeId(59)],
         loading_database_count: 60,
         wal_wait: Duration::from_millis(1019),

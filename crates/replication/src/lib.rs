@@ -6,6 +6,7 @@
 //! - [`export`] chooses the head of a copy that takes no generation, and [`database_copy`] stores it.
 //! - [`page_copy`] keeps a copy of the pages current, for a later open.
 //! - [`points`] chooses the heads of a consistent point for the archive.
+//! - [`unfinished_batches`] finds the imports and large commits that their hosts have abandoned.
 //!
 //! They tolerate lost, duplicated, delayed and reordered messages. `now` is any monotonic time;
 //! it drives retries and timeouts only, and safety never depends on it.
@@ -22,5 +23,6 @@ pub mod points;
 mod quorum;
 pub mod replica;
 mod sorted_map;
+pub mod unfinished_batches;
 
 pub use quorum::Votes;

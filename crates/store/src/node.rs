@@ -379,6 +379,7 @@ impl Node {
             is_refusing_writes: needs_space || self.is_wal_full() || self.wal_error.is_some(),
             silent_peers: self.replica.list_silent_peers(),
             nodes_silent_for_hosts: self.replica.list_nodes_silent_for_hosts(),
+            shards_stalled_for_hosts: self.replica.list_shards_stalled_for_hosts(),
             slow_peers: self.replica.list_slow_peers(),
             loading_database_count: self.replica.count_loading_logs(),
             map_version: self.durable_map_version,

@@ -40,7 +40,7 @@ fn list_permitted_classes(request: &Request) -> &'static [Class] {
         Request::Append { .. } | Request::Sync { .. } | Request::Prepare { .. } => {
             &[Writer, Node, Admin]
         }
-        Request::Confirm { .. } | Request::Read { .. } | Request::ReportSilentNodes(_) => {
+        Request::Confirm { .. } | Request::Read { .. } | Request::ReportSilentNodes { .. } => {
             &[Writer, Admin]
         }
         Request::Admin { request: AdminRequest::Archive(_), .. } => &[Node, Admin],

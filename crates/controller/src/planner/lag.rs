@@ -6,7 +6,8 @@
 //! gives, so the slowest member is always behind in those, and they count only if that lasts.
 //!
 //! Once it keeps up with fewer shards, it gets the others back in steps. After each further
-//! lag it waits longer before the step to the load at which it lagged, so it settles near its capacity.
+//! lag it waits longer before the first step, and before that to the load at which it lagged. So it
+//! settles near its capacity, and one whose speed varies is not filled again and again.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
@@ -21,7 +22,7 @@ const INTERVAL_COUNT: usize = 6;
 const RECENT_INTERVAL_COUNT: usize = 2;
 /// A relieved node gets its replicas back in this many steps, one in each timeout.
 const RETURN_STEP_COUNT: u32 = 4;
-/// Each further relief multiplies the wait for the last step by the first, up to the second number of
+/// Each further relief multiplies the wait for those two steps by the first, up to the second number of
 /// timeouts. A node that has carried its whole load for as long starts again.
 const RETURN_BACKOFF_FACTOR: u32 = 8;
 const MAX_RETURN_FACTOR: u32 = 120;
@@ -172,7 +173,8 @@ impl LoadLimit {
     fn raise(&mut self, timeout: Duration) {
         let next_count = self.replica_count + self.step_count;
         let is_critical = (self.replica_count + 1..=next_count).contains(&self.lagged_count);
-        if self.is_lowered() && self.elapsed >= if is_critical { self.backoff } else { timeout } {
+        let wait = if is_critical || !self.has_stepped { self.backoff } else { timeout };
+        if self.is_lowered() && self.elapsed >= wait {
             (self.replica_count, self.elapsed) = (next_count, Duration::ZERO);
             self.has_stepped = true;
             if is_critical {
@@ -234,7 +236,8 @@ impl LagDetector {
             let episode = self.episodes.entry(*id).or_insert_with(start_episode);
             episode.record_sample(sample, elapsed, self.timeout);
             if let Some(limit) = self.load_limits.get(id).filter(|limit| limit.is_lowered()) {
-                let tolerance = self.timeout / INTERVAL_COUNT as u32 * u32::from(limit.has_stepped);
+                let is_recent = !limit.has_stepped && limit.elapsed < self.timeout;
+                let tolerance = self.timeout / INTERVAL_COUNT as u32 * u32::from(!is_recent);
                 episode.is_lagging |= episode.time_behind - episode.time_loading > tolerance;
             }
             if episode.time_since_behind >= LAG_DETECTION_TIME
@@ -310,7 +313,7 @@ impl LagDetector {
     }
 
     /// Returns whether node `id` has been behind for an interval of its episode, or has a lowered load.
-    fn is_slow(&self, id: NodeId) -> bool {
+    pub fn is_slow(&self, id: NodeId) -> bool {
         let interval = self.timeout / INTERVAL_COUNT as u32;
         self.episodes.get(&id).is_some_and(|episode| episode.time_behind >= interval)
             || self.find_load_limit(id).is_some()

@@ -39,6 +39,12 @@ pub(super) struct Roles {
 
 impl Roles {
     pub fn assign(map: &ClusterMap, observations: &Observations) -> Self {
+        // A slow node has few replicas, and so would be the first choice of a repair.
+        let is_dead = |id: NodeId| observations.get_health(id) == Health::Dead;
+        let has_repair = map.nodes.iter().any(|node| is_dead(node.id))
+            && map.shards.iter().flat_map(|config| config.members).any(is_dead);
+        let is_avoided =
+            |id| observations.moves.is_avoided(id) || has_repair && observations.lag.is_slow(id);
         let select_role = |id| match observations.get_health(id) {
             Health::Dead => Role::Leaving(MoveReason::Dead),
             _ if map.draining_nodes.contains(&id) => Role::Leaving(MoveReason::Draining),
@@ -47,7 +53,7 @@ impl Roles {
             Health::Up if !observations.is_reachable(id) || observations.disk_space.is_full(id) => {
                 Role::Donor
             }
-            Health::Up if observations.moves.is_avoided(id) => Role::Receiver { max_load: 0 },
+            Health::Up if is_avoided(id) => Role::Receiver { max_load: 0 },
             Health::Up => Role::Receiver {
                 max_load: observations.lag.find_load_limit(id).unwrap_or(u32::MAX),
             },

@@ -123,6 +123,28 @@ fn lag_in_imports_of_other_nodes_excuses_a_slow_one() {
 }
 
 #[test]
+fn member_that_lags_again_and_again_gets_no_shards_back_for_long() {
+    let mut fleet = Fleet::new(4, 3, 64, 1);
+    // It can carry everything during half of the time.
+    for _ in 0..15 {
+        run_with_capacity(&mut fleet, &[SLOW_ID], 4, 60);
+        run_with_capacity(&mut fleet, &[SLOW_ID], 64, 60);
+    }
+    let returned_count = fleet.copies.iter().filter(|it| it.joining == SLOW_ID).count();
+    assert!((1..=32).contains(&returned_count), "{returned_count} shards in half an hour");
+}
+
+#[test]
+fn repair_gives_no_shard_to_a_relieved_node() {
+    let mut fleet = Fleet::new(12, 3, 128, 1);
+    run_with_capacity(&mut fleet, &[SLOW_ID], 4, 80);
+    fleet.down_ids.insert(NodeId(6));
+    run_with_capacity(&mut fleet, &[SLOW_ID], 64, 60);
+    assert_eq!(fleet.get_load(NodeId(6)), 0);
+    assert!(!fleet.copies.iter().any(|it| (it.leaving, it.joining) == (NodeId(6), SLOW_ID)));
+}
+
+#[test]
 fn relief_leaves_a_third_of_the_targets_disk_free() {
     for (free_gib, is_relieved) in [(16, false), (64, true)] {
         let mut fleet = Fleet::new(4, 3, 64, 1);

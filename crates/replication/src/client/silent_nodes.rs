@@ -13,6 +13,8 @@ use super::{Client, ClientOutput};
 use crate::instrumentation::count_branch;
 
 const CHECK_INTERVAL: Duration = Duration::from_secs(1);
+/// A shard counts as unavailable once a commit has waited this long beside a silent member.
+const STALL_TIMEOUT: Duration = Duration::from_secs(2);
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
 pub(super) struct SilentNodes {
@@ -41,6 +43,7 @@ impl Client {
         }
         let (mut owing, mut silent, mut recipients) =
             (BTreeSet::new(), BTreeSet::new(), BTreeSet::new());
+        let mut stalled_shards = BTreeSet::new();
         for session in self.active.iter().filter_map(|id| self.sessions.get(id)) {
             let (Some(flusher), route) = (session.get_flusher(), session.get_route()) else {
                 continue;
@@ -49,7 +52,12 @@ impl Client {
             let is_awaited = |(slot, _): &(usize, _)| flusher.awaits_ack(*slot, &self.window, now);
             for (_, node) in members.iter().enumerate().filter(is_awaited) {
                 owing.insert(*node);
-                if self.silent_nodes.awaited.contains(node) && silent.insert(*node) {
+                if !self.silent_nodes.awaited.contains(node) {
+                    continue;
+                }
+                let is_new_stall = flusher.is_stalled(STALL_TIMEOUT, now)
+                    && stalled_shards.insert(self.map.get_shard(route.database));
+                if silent.insert(*node) || is_new_stall {
                     recipients.extend(members.iter().filter(|member| *member != node));
                 }
             }
@@ -57,7 +65,10 @@ impl Client {
         self.silent_nodes = SilentNodes { awaited: owing, last_check: now };
         if !silent.is_empty() {
             count_branch("client: silent nodes reported");
-            let request = Request::ReportSilentNodes(Vec::from_iter(silent));
+            let request = Request::ReportSilentNodes {
+                nodes: Vec::from_iter(silent),
+                stalled_shards: Vec::from_iter(stalled_shards),
+            };
             let mut recipients = Vec::from_iter(recipients);
             recipients.retain(|node| self.window.connections.admit_repeated_request(*node, now));
             output.send(&recipients, &request);

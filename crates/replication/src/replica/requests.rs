@@ -129,7 +129,9 @@ impl Replica {
             Request::GetMap { .. } => {
                 return output.send_reply(connection, &Reply::MapVersion(self.map.version));
             }
-            Request::ReportSilentNodes(ids) => return self.handle_silent_nodes_report(ids),
+            Request::ReportSilentNodes { nodes, stalled_shards } => {
+                return self.handle_silent_nodes_report(nodes, stalled_shards);
+            }
             Request::InstallMap(_)
             | Request::UpdateMap(_)
             | Request::GetCredit { .. }

@@ -7,7 +7,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use pagegate_protocol::NodeId;
+use pagegate_protocol::{NodeId, ShardId};
 use pagegate_protocol::health::LAG_DETECTION_TIME;
 
 use super::{Replica, ReplicaOutput};
@@ -25,6 +25,8 @@ pub(super) struct SilentNodes {
     interval_counts: BTreeMap<NodeId, u32>,
     /// The nodes that hosts have reported, each with the remaining intervals.
     host_reports: BTreeMap<NodeId, u32>,
+    /// The same for the shards whose commits wait for those nodes.
+    stalled_shards: BTreeMap<ShardId, u32>,
     /// What remains of [`LAG_DETECTION_TIME`] since a peer was last silent.
     remaining_detection_time: Duration,
     last_probe: Duration,
@@ -48,7 +50,9 @@ impl SilentNodes {
 }
 
 impl Replica {
-    pub(super) fn handle_silent_nodes_report(&mut self, ids: Vec<NodeId>) {
+    pub(super) fn handle_silent_nodes_report(&mut self, ids: Vec<NodeId>, shards: Vec<ShardId>) {
+        let own_shards = shards.into_iter().filter(|id| self.shards.contains_key(id));
+        self.silent_nodes.stalled_shards.extend(own_shards.map(|id| (id, REPORT_INTERVAL_COUNT)));
         let known_ids = ids.into_iter().filter(|id| self.map.get_node(*id).is_some());
         self.silent_nodes.host_reports.extend(known_ids.map(|id| (id, REPORT_INTERVAL_COUNT)));
     }
@@ -60,10 +64,12 @@ impl Replica {
             return;
         }
         state.last_probe = now;
-        state.host_reports.retain(|_, count| {
+        let count_down = |count: &mut u32| {
             *count -= 1;
             *count > 0
-        });
+        };
+        state.host_reports.retain(|_, count| count_down(count));
+        state.stalled_shards.retain(|_, count| count_down(count));
         let peers: BTreeSet<_> =
             self.shards.values().flat_map(|shard| shard.iter_peers()).collect();
         let count_interval = |peer| (peer, state.interval_counts.get(&peer).map_or(1, |it| it + 1));
@@ -95,5 +101,10 @@ impl Replica {
     /// Lists the nodes from which a host has recently received no acknowledgement.
     pub fn list_nodes_silent_for_hosts(&self) -> Vec<NodeId> {
         self.silent_nodes.host_reports.keys().copied().collect()
+    }
+
+    /// See `NodeStatus::shards_stalled_for_hosts`.
+    pub fn list_shards_stalled_for_hosts(&self) -> Vec<ShardId> {
+        self.silent_nodes.stalled_shards.keys().copied().collect()
     }
 }

@@ -12,9 +12,11 @@ use pagegate_replication::database_copy::{DatabaseCopy, TransferError};
 use pagegate_replication::export::{HeadSearch, ReplicaState, SearchStep};
 use pagegate_replication::instrumentation::count_branch;
 use pagegate_replication::page_copy::PageStorage;
+use pagegate_replication::unfinished_batches::UnfinishedBatch;
 
 use super::prefetch::SimulatedPages;
-use crate::{Endpoint, Simulation};
+use super::session::Session;
+use crate::{Endpoint, SessionState, Simulation};
 
 const RETRY_INTERVAL: Duration = Duration::from_secs(1);
 
@@ -27,6 +29,8 @@ pub(super) struct Export {
     database: usize,
     /// The only replica to read, without a quorum, and its state.
     source: Option<(usize, LogState)>,
+    /// With this, it only ends the batch if that is abandoned, as a node does.
+    batch: Option<UnfinishedBatch>,
     copy: DatabaseCopy,
     pages: SimulatedPages,
     durable_at_start: Position,
@@ -38,15 +42,39 @@ pub(super) struct Export {
 impl Simulation {
     /// Begins an export. With `source`, it checks that one replica, which must be up to date.
     pub fn start_export(&mut self, host: usize, database: usize, source: Option<usize>) {
+        let export = self.build_export(host, database, source);
+        self.start_attempt(host, export);
+    }
+
+    pub(crate) fn start_batch_check(&mut self, host: usize, database: usize, batch: UnfinishedBatch) {
+        let export = Export { batch: Some(batch), ..self.build_export(host, database, None) };
+        self.start_attempt(host, export);
+    }
+
+    fn finish_batch_check(&mut self, host: usize, export: &Export, batch: UnfinishedBatch) {
+        count_branch("node: abandoned batch ended");
+        let durable = export.durable_at_start;
+        let is_running = |session: &Session| {
+            session.state == SessionState::Open && session.generation == batch.rank.0
+        };
+        assert!(
+            durable.index <= batch.rank.1 || !self.sessions.values().any(is_running),
+            "a node fences a running host: {batch:?} precedes {durable:?}"
+        );
+        let mode = OpenMode::Recover { abandoned: batch.promised };
+        let id = self.start_open(host, export.database, mode);
+        self.sessions.get_mut(&id).expect("it has just begun").may_fence_owner = true;
+    }
+
+    fn build_export(&self, host: usize, database: usize, source: Option<usize>) -> Export {
         let durable_at_start = self.oracles[database].get_durable_head();
         let (phase, deadline) = (self.build_query_phase(host, database).1, self.now);
         let source = source.map(|node| {
             (node, self.get_log(node, database).expect("the replica is up to date").compute_state())
         });
         let ((search, copy), pages) = (Default::default(), SimulatedPages::new_unlimited());
-        let export =
-            Export { database, source, copy, pages, durable_at_start, search, phase, deadline };
-        self.start_attempt(host, export);
+        let batch = None;
+        Export { database, source, batch, copy, pages, durable_at_start, search, phase, deadline }
     }
 
     fn build_query_phase(&self, host: usize, database: usize) -> (ShardConfig, Phase) {
@@ -100,7 +128,13 @@ impl Simulation {
                 let (state, incarnations) = ReplicaState::from_reply(reply).expect("matched above");
                 votes.insert(slot.expect("only members were asked"), state, incarnations);
                 let query_time = export.deadline - RETRY_INTERVAL;
-                match export.search.advance(votes, query_time, self.now) {
+                let step = match export.batch.map(|batch| (batch, batch.is_abandoned(votes))) {
+                    None => export.search.advance(votes, query_time, self.now),
+                    Some((_, None)) => None,
+                    Some((_, Some(false))) => return,
+                    Some((batch, Some(true))) => return self.finish_batch_check(host, &export, batch),
+                };
+                match step {
                     Some(SearchStep::Copy { state, .. }) if state.head.position.index == 0 => {
                         return self.check_copy(&export, &state);
                     }

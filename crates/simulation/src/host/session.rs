@@ -32,6 +32,8 @@ pub struct Session {
     pub generation: Generation,
     /// Whether a clean close has begun, after which it makes no commit.
     pub is_closing: bool,
+    /// Whether it ends a batch that has not advanced, whose host may only be paused.
+    pub(super) may_fence_owner: bool,
     /// The last commit whose ticket has resolved.
     pub flushed: u64,
     pub backlog_bytes: usize,
@@ -70,6 +72,7 @@ impl Session {
             state: SessionState::Opening,
             generation: Generation::default(),
             is_closing: false,
+            may_fence_owner: false,
             flushed: 0,
             backlog_bytes: 0,
             completed_read_count: 0,
@@ -195,9 +198,9 @@ impl Simulation {
         self.write_trace(format_args!("{id:?} {event:?}"));
         if let Event::Stopped(StopReason::Fenced(rival)) = event {
             let abandoned = self.sessions[&id].generation;
+            let rival = &self.sessions[&SessionId::from_nonce(rival.nonce)];
             assert!(
-                self.sessions[&SessionId::from_nonce(rival.nonce)].mode
-                    != OpenMode::Recover { abandoned },
+                rival.mode != OpenMode::Recover { abandoned } || rival.may_fence_owner,
                 "export fenced an owner: {abandoned} was not abandoned"
             );
         }

@@ -12,6 +12,7 @@ use pagegate_protocol::admin::NodeStatus;
 use pagegate_protocol::{NodeId, Request, Role, ShardId};
 use pagegate_replication::instrumentation::count_branch;
 use pagegate_replication::replica::{ConnectionId, Log, Replica, ShardRecord};
+use pagegate_replication::unfinished_batches::{BatchWatcher, SCAN_INTERVAL};
 use pagegate_store::{
     CommitLoop, Directory, Identity, JobContext, Node, OpenError, StorageError, recover_node,
 };
@@ -45,6 +46,8 @@ struct Process {
     is_read_retry_scheduled: bool,
     /// The node's `damage_count` that injected damage explains.
     explained_damage_count: u64,
+    batch_watcher: BatchWatcher,
+    next_batch_scan: Duration,
 }
 
 pub(crate) struct StorageNode {
@@ -207,6 +210,8 @@ impl Simulation {
             unread_frames: BTreeMap::new(),
             is_read_retry_scheduled: false,
             explained_damage_count: 0,
+            batch_watcher: BatchWatcher::default(),
+            next_batch_scan: self.now,
         });
         self.check_recovered_logs(node);
         self.tick_node(node);
@@ -332,6 +337,20 @@ impl Simulation {
             core.set_open_connections(connections);
             core.tick(free_bytes, now)
         });
+        self.scan_unfinished_batches(node);
+    }
+
+    /// A host stands in for the client that the node's server runs.
+    fn scan_unfinished_batches(&mut self, node: usize) {
+        let (now, limits) = (self.now, (self.profile.unfinished_batch_timeout, usize::MAX));
+        let process = self.nodes[node].process.as_mut().filter(|it| now >= it.next_batch_scan);
+        let Some(Process { node: core, batch_watcher, next_batch_scan, .. }) = process else { return };
+        *next_batch_scan = now + SCAN_INTERVAL;
+        for (id, batch) in batch_watcher.take_abandoned(core.get_replica(), limits, now) {
+            let database = self.names.iter().position(|name| name.to_id() == id);
+            let host = node % self.hosts.len();
+            self.start_batch_check(host, database.expect("a log has a name"), batch);
+        }
     }
 
     pub(crate) fn deliver_to_node(&mut self, node: usize, envelope: Envelope) {

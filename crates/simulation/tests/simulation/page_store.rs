@@ -5,6 +5,8 @@ use std::time::Duration;
 use pagegate_protocol::SessionId;
 use pagegate_protocol::admin::ShardCondition;
 use pagegate_replication::client::OpenMode;
+use pagegate_protocol::RecordKind;
+use pagegate_replication::unfinished_batches::UNFINISHED_BATCH_TIMEOUT;
 use pagegate_simulation::Endpoint::{Host, Node};
 use pagegate_simulation::{LinkMode, Profile, SessionState, Simulation, Termination, Write};
 
@@ -238,14 +240,31 @@ fn an_interrupted_import_is_stored_once_outside_the_catalog_until_a_delete() {
     simulation.check_recovery();
 }
 
-/// Known issue: only an open or a delete of its name ends an interrupted import.
 #[test]
-#[should_panic(expected = "the import keeps its space")]
 fn an_interrupted_import_frees_its_space_by_itself() {
     let (mut simulation, _) = start_cluster_with(Profile::default(), 0);
     interrupt_import(&mut simulation);
-    simulation.run_for(10 * BACKGROUND_TIME);
-    assert_eq!(count_file_bytes(&simulation, A, "tail-"), 0, "the import keeps its space");
+    simulation.run_for(UNFINISHED_BATCH_TIMEOUT - BACKGROUND_TIME);
+    assert!(count_file_bytes(&simulation, A, "tail-") > 0, "the import is ended early");
+    simulation.run_for(3 * BACKGROUND_TIME);
+    assert_eq!([A, B, C].map(|node| count_file_bytes(&simulation, node, "tail-")), [0; 3]);
+    simulation.check_recovery();
+}
+
+#[test]
+fn a_node_that_is_cut_off_within_a_large_commit_does_not_fence_its_host() {
+    let profile = Profile { unfinished_batch_timeout: BACKGROUND_TIME, ..Profile::default() };
+    let (mut simulation, session) = start_cluster_with(profile, 0);
+    simulation.set_all_link_modes(Node(A), LinkMode::Drop);
+    simulation.set_link_mode(Host(0), Node(A), LinkMode::Hold);
+    simulation.write_durably(session, Write::Fill(100));
+    let mut frames = simulation.take_held_frames(Host(0), Node(A));
+    frames.truncate(1);
+    simulation.deliver_frames(frames);
+    simulation.run_for(3 * BACKGROUND_TIME);
+    assert_eq!(simulation.get_log(A, 0).unwrap().get_last_kind(), Some(&RecordKind::Chunk));
+    simulation.write_durably(session, Write::Small);
+    simulation.check_recovery();
 }
 
 #[test]

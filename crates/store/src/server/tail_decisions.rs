@@ -1,7 +1,7 @@
 //! Decides the end of a log that an abandoned open has left undecided, for a reader that may take no
-//! generation.
+//! generation, and ends the [batches](pagegate_replication::unfinished_batches) that hosts have abandoned.
 //!
-//! The node is an ordinary client of the shard's members here, itself included. It observes the
+//! The node is an ordinary client of the shard's members here, itself included. It observes an
 //! abandoned attempt for that attempt's whole timeout, so no request can make it fence an owner.
 
 use std::collections::HashMap;
@@ -16,10 +16,13 @@ use pagegate_replication::client::{
     Client, ClientOptions, ClientOutput, Event, OpenMode, OpenRequest, TICK_INTERVAL,
 };
 use pagegate_replication::export::{HeadSearch, MAX_ABANDONMENT_DELAY, ReplicaState, SearchStep};
+use pagegate_replication::unfinished_batches::{
+    BatchWatcher, SCAN_INTERVAL, UNFINISHED_BATCH_TIMEOUT, UnfinishedBatch,
+};
 use pagegate_transport::{Connector, Link, LinkEvent};
 use tokio::sync::mpsc;
 use tokio::task::JoinSet;
-use tokio::time::timeout;
+use tokio::time::{MissedTickBehavior, timeout};
 
 use super::Server;
 
@@ -36,13 +39,29 @@ pub(super) async fn run_decisions(
     mut requests: mpsc::Receiver<DatabaseId>,
 ) {
     let (mut tasks, mut running) = (JoinSet::new(), HashMap::new());
-    while let Some(database) = requests.recv().await {
-        while let Some(result) = tasks.try_join_next_with_id() {
-            running.remove(&result.map_or_else(|error| error.id(), |(id, _)| id));
-        }
-        if running.len() < MAX_DECISION_COUNT && !running.values().any(|id| *id == database) {
-            let decision = decide_tail(server.clone(), connector.clone(), database);
-            running.insert(tasks.spawn(timeout(DECISION_TIMEOUT, decision)).id(), database);
+    let (mut watcher, mut scans) = (BatchWatcher::default(), tokio::time::interval(SCAN_INTERVAL));
+    scans.set_missed_tick_behavior(MissedTickBehavior::Delay);
+    loop {
+        let logs = tokio::select! {
+            Some(database) = requests.recv() => vec![(database, None)],
+            Some(result) = tasks.join_next_with_id() => {
+                running.remove(&result.map_or_else(|error| error.id(), |(id, _)| id));
+                continue;
+            }
+            _ = scans.tick() => {
+                // Half of the decisions remain for readers.
+                let max_count = (MAX_DECISION_COUNT / 2).saturating_sub(running.len());
+                let limits = (UNFINISHED_BATCH_TIMEOUT, max_count);
+                let batches = server
+                    .update_node(|node, now| watcher.take_abandoned(node.get_replica(), limits, now));
+                batches.into_iter().map(|(database, batch)| (database, Some(batch))).collect()
+            }
+        };
+        for (database, batch) in logs {
+            if running.len() < MAX_DECISION_COUNT && !running.values().any(|id| *id == database) {
+                let decision = decide_tail(server.clone(), connector.clone(), database, batch);
+                running.insert(tasks.spawn(timeout(DECISION_TIMEOUT, decision)).id(), database);
+            }
         }
     }
 }
@@ -56,7 +75,7 @@ struct Members {
 
 type LinkEvents = mpsc::UnboundedReceiver<(NodeId, LinkEvent)>;
 
-async fn decide_tail(server: Arc<Server>, connector: Connector, database: DatabaseId) {
+async fn decide_tail(server: Arc<Server>, connector: Connector, database: DatabaseId, batch: Option<UnfinishedBatch>) {
     let map = server.node.get_map();
     let config = *map.get_config(map.get_shard(database));
     let (sender, mut events) = mpsc::unbounded_channel();
@@ -68,11 +87,11 @@ async fn decide_tail(server: Arc<Server>, connector: Connector, database: Databa
     };
     let links = config.iter_nodes().filter_map(connect).collect();
     let mut members = Members { database, links, last_event: None };
-    let Some((name, abandoned)) = wait_for_abandonment(&mut members, &mut events, config).await
+    let Some((name, abandoned)) = wait_for_abandonment(&mut members, &mut events, config, batch).await
     else {
         return;
     };
-    tracing::info!(database = name.as_str(), %abandoned, "deciding the log of an abandoned open");
+    tracing::info!(database = name.as_str(), %abandoned, "ending an abandoned open, import or commit");
     let client = Client::new(map, ClientOptions::default());
     recover_log(
         client,
@@ -83,11 +102,13 @@ async fn decide_tail(server: Arc<Server>, connector: Connector, database: Databa
     .await;
 }
 
-/// Returns the database's name and the abandoned attempt, or `None` once the log has a durable head.
+/// Returns the database's name and the abandoned generation, or `None` once the log has a durable head
+/// or `batch` has advanced.
 async fn wait_for_abandonment(
     members: &mut Members,
     events: &mut LinkEvents,
     config: ShardConfig,
+    batch: Option<UnfinishedBatch>,
 ) -> Option<(DatabaseName, Generation)> {
     let (mut search, start_time, nodes) =
         (HeadSearch::default(), Instant::now(), Vec::from_iter(config.iter_nodes()));
@@ -113,6 +134,14 @@ async fn wait_for_abandonment(
             };
             name = name.or(state.log.name.clone());
             votes.insert(config.find_slot(node)?, state, incarnations);
+            if let Some(batch) = batch {
+                let Some(is_abandoned) = batch.is_abandoned(&votes) else { continue };
+                // A member that lacks the start record knows no name yet.
+                if !is_abandoned || name.is_some() {
+                    return name.zip(is_abandoned.then_some(batch.promised));
+                }
+                continue;
+            }
             match search.advance(&votes, query_time, start_time.elapsed()) {
                 None => {}
                 Some(SearchStep::Copy { .. }) => return None,
