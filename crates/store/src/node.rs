@@ -151,9 +151,10 @@ impl Node {
         self.count_spare_bytes() < self.options.reserved_disk_bytes
     }
 
-    /// Returns the disk space that remains once all records are folded.
+    /// Returns the disk space that remains once all records are folded, and merges have repaid their loan.
     fn count_spare_bytes(&self) -> u64 {
-        self.unclaimed_disk_bytes.saturating_sub(self.engine.count_unfolded_bytes(&self.outbox))
+        (self.unclaimed_disk_bytes.saturating_add(self.engine.space_loan.get_bytes(&self.options)))
+            .saturating_sub(self.engine.count_unfolded_bytes(&self.outbox))
     }
 
     /// Returns whether the disk has too little space for `record`. Only a delete or another open
@@ -260,6 +261,7 @@ impl Node {
     /// Drives timers; see `pagegate_replication::replica::TICK_INTERVAL`.
     pub fn tick(&mut self, free_disk_bytes: u64, now: Duration) {
         self.free_disk_bytes = free_disk_bytes;
+        self.engine.space_loan.record_measurement();
         self.unclaimed_disk_bytes = free_disk_bytes
             .saturating_sub(self.engine.count_unmerged_bytes() + self.unwritten_frame_bytes);
         self.has_refused_record &=

@@ -505,16 +505,12 @@ fn merges_take_no_space_that_commits_or_chunks_need() {
     check_space_of_merges(128, SECOND / 11);
 }
 
-/// Known issue: the base of a large database may use the reserve.
 #[test]
-#[should_panic(expected = "a merge makes the node refuse")]
 fn merges_of_large_databases_take_no_space_that_commits_or_chunks_need() {
     check_space_of_merges(256, SECOND / 11);
 }
 
-/// Known issue: a node that reports a full disk for 20 s may use its reserve.
 #[test]
-#[should_panic(expected = "a merge makes the node refuse")]
 fn merges_on_a_disk_that_stays_full_take_no_space_that_commits_need() {
     check_space_of_merges(128, SECOND);
 }

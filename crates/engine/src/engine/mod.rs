@@ -22,6 +22,7 @@ mod open;
 mod pins;
 mod scrub;
 mod space_limits;
+mod space_loan;
 mod staging;
 mod transfer;
 
@@ -49,7 +50,8 @@ use self::job::{Outcome, ScrubResult, Task};
 pub(crate) use self::open::OpenStore;
 pub use self::pins::{ChangeSlice, PinnedLog, Pins, SliceCursor};
 use self::scrub::Scrubber;
-use self::space_limits::SpaceLimits;
+use self::space_limits::{Shortage, SpaceLimits};
+use self::space_loan::SpaceLoan;
 use self::staging::IdleStages;
 pub(crate) use self::staging::build_staged_entry;
 use crate::disk::{DiskPace, PaceSuspension};
@@ -89,6 +91,7 @@ pub struct Engine {
     evictor: Evictor,
     stages: IdleStages,
     is_removing: bool,
+    pub space_loan: SpaceLoan,
     /// Shared by all paced jobs but the scrub, for which no checkpoint waits.
     pace_suspension: PaceSuspension,
     /// The files `orphan-*`.
@@ -130,6 +133,7 @@ impl Engine {
             evictor: Evictor::default(),
             stages: IdleStages::new(),
             is_removing: false,
+            space_loan: SpaceLoan::default(),
             pace_suspension: PaceSuspension::default(),
             orphan_names: Vec::new(),
             damaged_copy_count,
@@ -382,6 +386,7 @@ impl Engine {
         }
         let files = self.inventory.take_removable_files()?;
         self.is_removing = true;
+        self.space_loan.start_removal(&files);
         let bytes: u64 = files.iter().map(|file| file.length).sum();
         let names = files.iter().map(|file| file.id.to_string()).collect();
         Some((Task::Remove(names), self.select_pace(outbox, bytes / REMOVAL_DURATION_S)))
@@ -456,8 +461,9 @@ impl Engine {
         let usable_bytes = usable_bytes.saturating_sub(unfolded_bytes).max(usable_bytes / 4);
         let was_refusing = outbox.has_refused_record || self.compactor.is_ending_refusals();
         let is_lasting = self.compactor.update_shortage_timer(outbox.reports_full_disk, now);
-        let limits =
-            SpaceLimits::new(outbox, usable_bytes, was_refusing, is_lasting, &self.options);
+        let bytes = (usable_bytes, self.space_loan.get_credit_bytes(&self.options));
+        let limits = SpaceLimits::new(outbox, bytes, was_refusing, is_lasting, &self.options);
+        let earlier_bytes = self.count_unmerged_bytes();
         let Self { inventory, compactor, options, .. } = self;
         let job = compactor.take_merges(replica, inventory, limits, options, now);
         compactor
@@ -465,6 +471,10 @@ impl Engine {
             .drain(..)
             .for_each(|id| self.checkpointer.request_capture(id, false));
         let (sweep, merges, pace, written_bytes) = job?;
+        if limits.shortage != Shortage::Refusing {
+            let output_bytes = self.count_unmerged_bytes().saturating_sub(earlier_bytes);
+            self.space_loan.borrow_bytes(output_bytes.saturating_sub(limits.free_bytes));
+        }
         Some((Task::Merge { sweep, merges, may_use_reserve, written_bytes }, Some(pace)))
     }
 
@@ -546,7 +556,10 @@ impl Engine {
                     }
                 }
             }
-            Outcome::Remove => self.is_removing = false,
+            Outcome::Remove => {
+                self.is_removing = false;
+                self.space_loan.complete_removal();
+            }
             Outcome::Index(outcome) => {
                 self.evictor.complete_task(*outcome, &mut self.inventory, &mut self.compactor)
             }

@@ -2,8 +2,9 @@
 //!
 //! Invariant: until a node refuses records, a merge leaves the space that they need, and a margin for
 //! those that arrive meanwhile. No merge thus causes the state in which merges may use the reserve.
-//! One exception is a base that frees much and exceeds an eighth of the reserve, which would fit
-//! ever less. The other is [`Shortage::Lasting`].
+//! A base that frees much and exceeds an eighth of the reserve would fit ever less, so it takes a
+//! [loan](super::space_loan) beyond that, as does a cleanup at [`Shortage::Lasting`]. Only such a base
+//! may exceed the loan's limit, since its database could otherwise never be compacted.
 
 use super::checkpoint::is_space_scarce;
 use super::debt::is_outgrown;
@@ -22,7 +23,7 @@ pub(super) enum Shortage {
     Scarce,
     /// The node would refuse a chunk, and has refused nothing.
     Full,
-    /// The node has reported a full disk for so long that only the reserve may end that. It applies
+    /// The node has reported a full disk for so long that only a loan may end that. It applies
     /// to one cleanup at a time.
     Lasting,
     /// The node has no space for any commit, or had none for a record and still has none for a chunk.
@@ -35,6 +36,8 @@ pub(super) struct SpaceLimits {
     pub spare_bytes: u64,
     /// All space but that for the next checkpoint and for a delete.
     pub usable_bytes: u64,
+    /// What a merge may write without a loan.
+    pub free_bytes: u64,
     /// For a merge whose input is freed when it ends.
     pub cleanup_bytes: u64,
     /// For a base that frees no shared segment yet. It leaves space for moving the other parts.
@@ -48,7 +51,7 @@ impl SpaceLimits {
     /// merge would fit otherwise.
     pub fn new(
         outbox: &Outbox,
-        usable_bytes: u64,
+        (usable_bytes, credit_bytes): (u64, u64),
         was_refusing: bool,
         is_lasting: bool,
         options: &StorageOptions,
@@ -59,22 +62,26 @@ impl SpaceLimits {
         let above_chunks_bytes = above_batches_bytes.saturating_sub(reserved_bytes / 4);
         let (shortage, available_bytes) = match above_chunks_bytes {
             0 if above_batches_bytes == 0 || was_refusing => (Shortage::Refusing, 0),
-            _ if is_lasting => (Shortage::Lasting, 0),
+            0 if is_lasting => (Shortage::Lasting, above_batches_bytes),
+            bytes if is_lasting => (Shortage::Lasting, bytes),
             0 => (Shortage::Full, above_batches_bytes),
             bytes if is_space_scarce(outbox, options) => (Shortage::Scarce, bytes),
             bytes => (Shortage::None, bytes),
         };
         let margin_bytes = reserved_bytes / RESERVE_PER_MARGIN;
-        let (cleanup_bytes, shared_base_bytes) = match shortage {
-            Shortage::Lasting | Shortage::Refusing => (usable_bytes, spare_bytes),
-            _ => (
-                available_bytes.saturating_sub(margin_bytes),
-                // Two more margins hold the largest shared segment of the default options.
-                available_bytes.saturating_sub(3 * margin_bytes),
-            ),
+        let free_bytes = available_bytes.saturating_sub(margin_bytes);
+        let cleanup_bytes = match shortage {
+            Shortage::Refusing => usable_bytes,
+            Shortage::Lasting => usable_bytes.min(free_bytes + credit_bytes),
+            _ => free_bytes,
+        };
+        let shared_base_bytes = match shortage {
+            Shortage::Refusing => spare_bytes,
+            // Two more margins hold the largest shared segment of the default options.
+            _ => cleanup_bytes.saturating_sub(2 * margin_bytes),
         };
         let level_bytes = above_chunks_bytes.saturating_sub(2 * margin_bytes);
-        Self { shortage, spare_bytes, usable_bytes, cleanup_bytes, shared_base_bytes, level_bytes }
+        Self { shortage, spare_bytes, usable_bytes, free_bytes, cleanup_bytes, shared_base_bytes, level_bytes }
     }
 
     /// Returns the limit for a job that includes a new base of `entry`, in a cleanup that moves
@@ -84,7 +91,7 @@ impl SpaceLimits {
         let has_much_to_free = is_outgrown(entry, options, 1.0)
             || entry.count_layer_bytes() >= entry.base.file_size / 4 * 5;
         if has_much_to_free && entry.base.file_size > options.reserved_disk_bytes / 8 {
-            // Commits may be refused until the old layers are removed.
+            // Beyond the loan's limit, commits are refused until the old layers are removed.
             self.usable_bytes
         } else if base_bytes < options.dedicated_file_bytes {
             self.shared_base_bytes.saturating_sub(moved_bytes)
