@@ -3,8 +3,8 @@
 //! Invariant: until a node refuses records, a merge leaves the space that they need, and a margin for
 //! those that arrive meanwhile. No merge thus causes the state in which merges may use the reserve.
 //! A base that frees much and exceeds an eighth of the reserve would fit ever less, so it takes a
-//! [loan](super::space_loan) beyond that, as does a cleanup at [`Shortage::Lasting`]. Only such a base
-//! may exceed the loan's limit, since its database could otherwise never be compacted.
+//! [loan](super::space_loan) beyond that, as does a cleanup at [`Shortage::Lasting`]. Only a base that is
+//! larger than any loan may exceed it, since its database could otherwise never be compacted.
 
 use super::checkpoint::is_space_scarce;
 use super::debt::is_outgrown;
@@ -38,6 +38,8 @@ pub(super) struct SpaceLimits {
     pub usable_bytes: u64,
     /// What a merge may write without a loan.
     pub free_bytes: u64,
+    /// The same with a loan.
+    loan_bytes: u64,
     /// For a merge whose input is freed when it ends.
     pub cleanup_bytes: u64,
     /// For a base that frees no shared segment yet. It leaves space for moving the other parts.
@@ -70,9 +72,10 @@ impl SpaceLimits {
         };
         let margin_bytes = reserved_bytes / RESERVE_PER_MARGIN;
         let free_bytes = available_bytes.saturating_sub(margin_bytes);
+        let loan_bytes = usable_bytes.min(free_bytes.saturating_add(credit_bytes));
         let cleanup_bytes = match shortage {
             Shortage::Refusing => usable_bytes,
-            Shortage::Lasting => usable_bytes.min(free_bytes + credit_bytes),
+            Shortage::Lasting => loan_bytes,
             _ => free_bytes,
         };
         let shared_base_bytes = match shortage {
@@ -81,7 +84,16 @@ impl SpaceLimits {
             _ => cleanup_bytes.saturating_sub(2 * margin_bytes),
         };
         let level_bytes = above_chunks_bytes.saturating_sub(2 * margin_bytes);
-        Self { shortage, spare_bytes, usable_bytes, free_bytes, cleanup_bytes, shared_base_bytes, level_bytes }
+        Self {
+            shortage,
+            spare_bytes,
+            usable_bytes,
+            free_bytes,
+            loan_bytes,
+            cleanup_bytes,
+            shared_base_bytes,
+            level_bytes,
+        }
     }
 
     /// Returns the limit for a job that includes a new base of `entry`, in a cleanup that moves
@@ -90,9 +102,12 @@ impl SpaceLimits {
         let base_bytes = entry.layers.first().map_or(0, |base| base.extent.length);
         let has_much_to_free = is_outgrown(entry, options, 1.0)
             || entry.count_layer_bytes() >= entry.base.file_size / 4 * 5;
-        if has_much_to_free && entry.base.file_size > options.reserved_disk_bytes / 8 {
-            // Beyond the loan's limit, commits are refused until the old layers are removed.
+        let file_size = entry.base.file_size;
+        if has_much_to_free && file_size + file_size / 16 > options.reserved_disk_bytes / 2 {
+            // Commits may be refused until the old layers are removed.
             self.usable_bytes
+        } else if has_much_to_free && file_size > options.reserved_disk_bytes / 8 {
+            self.loan_bytes.max(self.cleanup_bytes)
         } else if base_bytes < options.dedicated_file_bytes {
             self.shared_base_bytes.saturating_sub(moved_bytes)
         } else {

@@ -7,8 +7,8 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use pagegate_protocol::{NodeId, ShardId};
 use pagegate_protocol::health::LAG_DETECTION_TIME;
+use pagegate_protocol::{NodeId, ShardId};
 
 use super::{Replica, ReplicaOutput};
 

@@ -46,7 +46,12 @@ impl Simulation {
         self.start_attempt(host, export);
     }
 
-    pub(crate) fn start_batch_check(&mut self, host: usize, database: usize, batch: UnfinishedBatch) {
+    pub(crate) fn start_batch_check(
+        &mut self,
+        host: usize,
+        database: usize,
+        batch: UnfinishedBatch,
+    ) {
         let export = Export { batch: Some(batch), ..self.build_export(host, database, None) };
         self.start_attempt(host, export);
     }
@@ -132,7 +137,9 @@ impl Simulation {
                     None => export.search.advance(votes, query_time, self.now),
                     Some((_, None)) => None,
                     Some((_, Some(false))) => return,
-                    Some((batch, Some(true))) => return self.finish_batch_check(host, &export, batch),
+                    Some((batch, Some(true))) => {
+                        return self.finish_batch_check(host, &export, batch);
+                    }
                 };
                 match step {
                     Some(SearchStep::Copy { state, .. }) if state.head.position.index == 0 => {

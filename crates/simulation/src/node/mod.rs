@@ -344,7 +344,9 @@ impl Simulation {
     fn scan_unfinished_batches(&mut self, node: usize) {
         let (now, limits) = (self.now, (self.profile.unfinished_batch_timeout, usize::MAX));
         let process = self.nodes[node].process.as_mut().filter(|it| now >= it.next_batch_scan);
-        let Some(Process { node: core, batch_watcher, next_batch_scan, .. }) = process else { return };
+        let Some(Process { node: core, batch_watcher, next_batch_scan, .. }) = process else {
+            return;
+        };
         *next_batch_scan = now + SCAN_INTERVAL;
         for (id, batch) in batch_watcher.take_abandoned(core.get_replica(), limits, now) {
             let database = self.names.iter().position(|name| name.to_id() == id);

@@ -2,10 +2,10 @@
 
 use std::time::Duration;
 
+use pagegate_protocol::RecordKind;
 use pagegate_protocol::SessionId;
 use pagegate_protocol::admin::ShardCondition;
 use pagegate_replication::client::OpenMode;
-use pagegate_protocol::RecordKind;
 use pagegate_replication::unfinished_batches::UNFINISHED_BATCH_TIMEOUT;
 use pagegate_simulation::Endpoint::{Host, Node};
 use pagegate_simulation::{LinkMode, Profile, SessionState, Simulation, Termination, Write};
@@ -253,7 +253,11 @@ fn an_interrupted_import_frees_its_space_by_itself() {
 
 #[test]
 fn a_node_that_is_cut_off_within_a_large_commit_does_not_fence_its_host() {
-    let profile = Profile { unfinished_batch_timeout: BACKGROUND_TIME, ..Profile::default() };
+    let profile = Profile {
+        unfinished_batch_timeout: BACKGROUND_TIME,
+        max_page_count: 100,
+        ..Profile::default()
+    };
     let (mut simulation, session) = start_cluster_with(profile, 0);
     simulation.set_all_link_modes(Node(A), LinkMode::Drop);
     simulation.set_link_mode(Host(0), Node(A), LinkMode::Hold);

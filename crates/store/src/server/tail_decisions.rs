@@ -75,7 +75,12 @@ struct Members {
 
 type LinkEvents = mpsc::UnboundedReceiver<(NodeId, LinkEvent)>;
 
-async fn decide_tail(server: Arc<Server>, connector: Connector, database: DatabaseId, batch: Option<UnfinishedBatch>) {
+async fn decide_tail(
+    server: Arc<Server>,
+    connector: Connector,
+    database: DatabaseId,
+    batch: Option<UnfinishedBatch>,
+) {
     let map = server.node.get_map();
     let config = *map.get_config(map.get_shard(database));
     let (sender, mut events) = mpsc::unbounded_channel();
@@ -87,7 +92,8 @@ async fn decide_tail(server: Arc<Server>, connector: Connector, database: Databa
     };
     let links = config.iter_nodes().filter_map(connect).collect();
     let mut members = Members { database, links, last_event: None };
-    let Some((name, abandoned)) = wait_for_abandonment(&mut members, &mut events, config, batch).await
+    let Some((name, abandoned)) =
+        wait_for_abandonment(&mut members, &mut events, config, batch).await
     else {
         return;
     };
