@@ -38,3 +38,11 @@ same limit, and fails if merges may take all of the held space.
 
 With the two exceptions, `merges_take_no_space_that_commits_or_chunks_need` lost its databases of 256 pages and its 200 s on a full disk, as the model tester of the `core11` report noted. Each is an expected failure now:
 `merges_of_large_databases_take_no_space_that_commits_or_chunks_need` and `merges_on_a_disk_that_stays_full_take_no_space_that_commits_need`.
+
+## The exceptions became a loan
+
+A merge that exceeds its limit under either exception now *borrows* the excess, up to half of the reserve (`engine/src/engine/space_loan.rs`). The node counts the loan as free space when it admits
+records, and each removed segment repays it. That differs from the option above that was not built: only those two cases borrow, and they borrow to free more. Both tests pass unchanged.
+
+The first version let any large base exceed the loan. Two bases in a row, before the first one's layers were removed, then caused a refusal. Now only a base that is larger than half of the reserve may. Its
+database could otherwise never be compacted, so commits can still wait for it.

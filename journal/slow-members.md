@@ -39,6 +39,21 @@ Imports take whatever a quorum gives, so the slowest member of each shard stays 
 lagging databases lack over half of their file. While those are the majority, its lag counts only after 20 times `failure_timeout`. In the simulator, three minutes of imports beside
 a node of half the speed moved shards before, and move none now. The price: a member that is too slow for a workload of short-lived rooms keeps its shards for ten minutes.
 
+## On 180 busy nodes
+
+The code before these changes ran on 180 nodes of two cores, all near their limit, with 10 to 60% steal. Seeding moved about 2,000 shards although nothing had failed, and the moves took longer than the seeding.
+Under load, the same three nodes lagged again and again as they got their shards back, and a dead node's shards went to one of them. These changes followed. They ran in the planner's model only.
+
+| Change | Reason |
+|---|---|
+| If most nodes that lag do so in imports, no lag counts | The load also slows nodes that have no import left to copy. |
+| A general overload begins at an eighth of a zone, not a quarter | 43 of 180 nodes were called lagging, and at most 8 of a zone's 60 at once. |
+| One node in 64 is relieved at a time, the one that has been behind the longest | Each copy loads three more nodes. |
+| After a second lag, the first step back waits for the backoff too | A node with varying steal lags at any load. One that is fast in every other minute now gets at most 32 shards back in half an hour. One of constant speed carries 17 of its possible 20, not 19. |
+| A repair takes a slow node last | It has the fewest shards, so it was the first choice. |
+
+`status` also showed up to 178 shards as unavailable while their tickets resolved. It took two members that were each silent for *some* host as a lost quorum. A host now reports the shards in which a commit has waited 2 s, and only those count.
+
 ## Sources
 
 A learner copied from the leaving member as readily as from the others, so the moves that were to relieve it waited 25 s for it. That member is now the last choice.
