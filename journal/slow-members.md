@@ -68,6 +68,9 @@ of *another* peer that answers. That happens once for each request, and the sour
 | Any request with a log that a host awaits | 9, up to 4.5 s. Bytes that trickle in counted as progress of the copy. |
 | Only delivered parts count | None, and none with a slow CPU or disk. The longest took 0.33 s. |
 
+In one of 7,000 seeds under load on the earlier code, the learner had been 490 records behind for half a minute when the joint epoch began, and tickets waited 23 s. That epoch now also
+waits while two of its three final members are behind.
+
 ## Late replies to comparisons
 
 A reply that arrived after the next page was discarded, so members that were over 5 s apart never agreed, and never folded a dead host's last commit. A late reply now still shows

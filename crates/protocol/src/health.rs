@@ -105,9 +105,11 @@ impl ClusterHealth {
             };
             let is_voting = |node: &&NodeId| {
                 let Ok(status) = get_status(**node) else { return false };
+                let stalls_hosts =
+                    silent_for_hosts.contains(*node) && stalled_shards.contains(&shard);
                 !status.is_refusing_writes
                     && !status.is_disk_stalled()
-                    && !(silent_for_hosts.contains(*node) && stalled_shards.contains(&shard))
+                    && !stalls_hosts
                     && status.find_condition(shard).is_none_or(ShardCondition::is_voting)
             };
             let is_intact = |node: &&NodeId| {

@@ -26,6 +26,7 @@ use pagegate_protocol::{ClusterMap, NodeId, REPLICA_COUNT, Replacement, ShardCon
 
 pub use self::block_reason::BlockReason;
 pub use self::detector::{Health, POLL_INTERVAL};
+use self::lag::find_remaining_work;
 pub use self::observations::Observations;
 use self::placement::begin_replacements;
 use self::roles::Roles;
@@ -59,8 +60,7 @@ impl Planner {
         let mut changed_shards = BTreeSet::new();
         for (id, status) in observations.iter_statuses() {
             for (shard, epoch) in map.list_ready_replacements(id, status) {
-                if can_advance(map.get_config(shard), observations) && changed_shards.insert(shard)
-                {
+                if can_advance(map, shard, observations) && changed_shards.insert(shard) {
                     next.advance_replacement(shard, epoch).expect("the replacement is in progress");
                 }
             }
@@ -93,9 +93,19 @@ impl Planner {
     }
 }
 
-/// A joint epoch can end only with both staying members, so it does not begin without them.
-fn can_advance(config: &ShardConfig, observations: &Observations) -> bool {
-    config.is_joint() || config.get_final_members().iter().all(|id| observations.is_reachable(*id))
+/// A joint epoch can end only with both staying members, so it does not begin without them. Its
+/// commits need two of the final members, and a learner may have fallen behind since its copy.
+fn can_advance(map: &ClusterMap, shard: ShardId, observations: &Observations) -> bool {
+    let config = map.get_config(shard);
+    let is_behind = |id: &&NodeId| {
+        let status = observations.get_status(**id);
+        status.and_then(|status| find_remaining_work(status, shard)) > Some(0)
+            || observations.lag.is_slow_for_peers(**id)
+    };
+    let members = config.get_final_members();
+    config.is_joint()
+        || members.iter().all(|id| observations.is_reachable(*id))
+            && members.iter().filter(is_behind).count() <= 1
 }
 
 /// No commit waits for an abort, because both epochs of a replacement survive any one fault. A

@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use pagegate_controller::planner::{BlockReason, Health};
 use pagegate_protocol::{NodeId, ShardId};
 
-use crate::fleet::{EditStatus, Fleet, build_node};
+use crate::fleet::{EditStatus, Fleet, build_node, report_remaining_work};
 
 const SLOW_ID: NodeId = NodeId(3);
 
@@ -142,6 +142,22 @@ fn repair_gives_no_shard_to_a_relieved_node() {
     run_with_capacity(&mut fleet, &[SLOW_ID], 64, 60);
     assert_eq!(fleet.get_load(NodeId(6)), 0);
     assert!(!fleet.copies.iter().any(|it| (it.leaving, it.joining) == (NodeId(6), SLOW_ID)));
+}
+
+#[test]
+fn joint_epoch_does_not_begin_while_two_of_its_final_members_are_behind() {
+    let mut fleet = Fleet::new(3, 3, 1, 1);
+    fleet.map.add_node(build_node(3, 0)).unwrap();
+    fleet.map.begin_replacement(ShardId(0), NodeId(0), SLOW_ID).unwrap();
+    fleet.copy_probability = 1.0;
+    fleet.edit_status = |id, it| {
+        (id.0 % 2 == 1).then(|| report_remaining_work(it, ShardId(0), 1));
+    };
+    fleet.run_seconds(10);
+    assert!(!fleet.map.shards[0].is_joint() && fleet.get_load(SLOW_ID) == 0);
+    fleet.edit_status = |id, it| _ = (id.0 == 1).then(|| report_remaining_work(it, ShardId(0), 1));
+    fleet.run_seconds(2);
+    assert_eq!(fleet.get_load(SLOW_ID), 1);
 }
 
 #[test]
