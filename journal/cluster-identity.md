@@ -3,8 +3,8 @@
 ## Problem
 
 Nodes founded a cluster by themselves, and each shard then inferred its history from a start marker, a 32-bit loss marker, a clock and the distances
-between nonces. Each inference had a case that lost data: [missing mounts](bug-missing-mounts.md), [a second founding](bug-second-founding.md),
-a disk from before a restore, and [the histories of earlier releases](bug-two-histories.md).
+between nonces. Each inference had a case that lost data: [missing mounts](bugs/missing-mounts.md), [a second founding](bugs/second-founding.md),
+a disk from before a restore, and [the histories of earlier releases](bugs/two-histories.md).
 
 ## Decision
 
@@ -53,7 +53,7 @@ The tests have other bounds, with two attempts of `accept-loss`. Create with an 
 It led to two changes:
 
 - **An old disk passed for the current one.** A node fsynced incarnation 2 and lost power before a peer knew it. An empty disk then took the same number, and voted. When the first disk returned beside
-  a second empty one, nothing showed its age. That is two losses, and so outside the failure model, but the nonce of that number [now detects it](bug-late-announcement.md).
+  a second empty one, nothing showed its age. That is two losses, and so outside the failure model, but the nonce of that number [now detects it](bugs/late-announcement.md).
 - **A mutation went undetected**, because the model's foreign disk had another marker. Earlier releases used one marker in every history, and with that the unmutated upgrade had no evidence.
   It now leaves out a disk whose last process no peer knows.
 

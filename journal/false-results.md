@@ -118,7 +118,7 @@ After that fix, 428 further seeds of the one-database test and 462 of the shared
 | Shared, 3079 | `total_changes()` is 5,151 | 5,147 | It grows by 4 in a `DROP TABLE` of a table that is already dropped, after an FTS5 delete. Probably a cached statement flushes FTS5 before it notices the new schema. |
 | One database, 3067 | "database schema has changed" | "vtable constructor failed" | Not isolated. It is a `DROP TABLE` of the FTS5 table, after another one failed under an open cursor. |
 
-[A later file](bug-oldest-sqlite-untested.md) has the outcome of these three. The model still compiles `execute` and `query_row` each time, because only then can it show a wrong result of a cached statement.
+[A later file](bugs/oldest-sqlite-untested.md) has the outcome of these three. The model still compiles `execute` and `query_row` each time, because only then can it show a wrong result of a cached statement.
 
 ## The result on the new library
 

@@ -13,4 +13,4 @@ A model reviewer checked the three tests' changes. For the barriers, setting the
 
 ## `changes_that_queue_on_a_slow_link_are_requested_once`
 
-It failed once in a full run and then passed 118 times. The cause was in the product: [polls timed out together](bug-polls-time-out-together.md).
+It failed once in a full run and then passed 118 times. The cause was in the product: [polls timed out together](bugs/polls-time-out-together.md).

@@ -5,7 +5,7 @@
 1. For each move the planner scanned all shards and all nodes. One step took 17 s at 150 nodes and 107 s at 240, on a runtime worker. Doubling 50 nodes
    took about 16 minutes for data that copies in seconds.
 2. That time did not count as downtime, so a stopped node was not dead after 110 s of a rebalance.
-3. A move was aborted by guesses from its target's health: silent peers, long writes, an old map. [Each fix](bug-controller-makes-no-progress.md) broke
+3. A move was aborted by guesses from its target's health: silent peers, long writes, an old map. [Each fix](bugs/controller-makes-no-progress.md) broke
    another case, and five tests were expected failures.
 4. A member that answered every poll but stayed behind kept its shards. When a zone failed, tickets waited 18 to 22 s for it.
 

@@ -46,7 +46,7 @@ The remaining procedures were:
 
 | Finding | Outcome |
 |---|---|
-| A cache disk whose reads fail stalled a scan for minutes | [Fixed](bug-unreadable-cache-disk.md) |
+| A cache disk whose reads fail stalled a scan for minutes | [Fixed](bugs/unreadable-cache-disk.md) |
 | The manual said to repeat an interrupted `cluster create`. Once `cluster.toml` had the id, that failed, and blamed the mounts. | The message and the manual say that nothing remains to do. |
 | The changelog said that `cluster up` adds an archive. After an upgrade it does so only at its next start. | The behaviour is intended. |
 | After a start over, `cluster recover` asked for a choice between the lost cluster's archive and the new cluster's own | Appending the id works, as the error says. |

@@ -13,7 +13,7 @@ the previous database is intact, and any later start record cancels the chunks. 
 | The timeline that it found at first, or no new commit | Writes again. |
 | Any other | Fails, and does not write. |
 
-An import uses the same rule, which ended [the imports that a `NotFound` stopped](bug-not-found-fences-creator.md).
+An import uses the same rule, which ended [the imports that a `NotFound` stopped](bugs/not-found-fences-creator.md).
 
 **The lease.** With retries alone, rooms that reopen as soon as they are fenced won every round: none of 12 was restored in 10 rounds. A replacement's `Prepare` now takes a lease of 5 s
 in each replica's memory, which its traffic renews. Other opens are refused meanwhile, and retry. A refusal is no different from a lost request, so safety does not depend on the lease or on clocks.

@@ -11,7 +11,7 @@ Each test failed without its fix.
 | Bug | Fix | Test |
 |---|---|---|
 | An export could contain a commit that one replica held and that the next open dropped. | [See below](#an-export-ends-at-a-durable-head). | `export_omits_a_commit_that_only_one_replica_holds`, and the deliberate bug `ExportUnconfirmedTail` |
-| After `BEGIN; ...; COMMIT` failed halfway in `execute_blocking`, later writes joined the open transaction, their `durable()` succeeded, and `close` rolled them back. | The ticket of a call that leaves a write transaction open fails, as in the extension. | Replaced: such a call now [fails](bug-failed-call-state.md). |
+| After `BEGIN; ...; COMMIT` failed halfway in `execute_blocking`, later writes joined the open transaction, their `durable()` succeeded, and `close` rolled them back. | The ticket of a call that leaves a write transaction open fails, as in the extension. | Replaced: such a call now [fails](bugs/failed-call-state.md). |
 | In Node.js, `db.ticket()` behind a call that waited for a page or for backlog resolved before that call had run. | The ticket takes its sequence once the earlier calls have ended. | "a ticket covers the earlier calls that are still waiting" |
 | `pagegate_reopen(name)` dropped the epoch of the URI, so a previous owner could fence the scheduler's choice. | The epoch of the stopped generation is the default. | `test_reopen_keeps_the_scheduler_epoch` |
 | Once the extension left SQLite's change counter out of its commits, a repeated `COMMIT` after `SQLITE_BUSY` looked like a rollback. It blocked in phase two for 5.9 s of a stall, with a busy timeout of 0.1 s. | The extension's own size query no longer counts as a sign of a rollback. | `test_repeated_commit_is_refused_again` |

@@ -67,7 +67,7 @@ These seeds are gentle: with one fault, the other two members hide most defects.
 | Seed | Cause | State |
 |---|---|---|
 | 3033536 and 3071520 | A host sealed a record for which no node was ready, so the oracle never saw it. The second has the same message, and was not traced. | Fixed by `cde7a94` |
-| 3039277 at `635718e` | A dead process's announcement arrived after its rolled-back node had recovered. That node then counted as lost beside a second rollback, and the shard waited for an operator. | [Fixed](bug-late-announcement.md) |
+| 3039277 at `635718e` | A dead process's announcement arrived after its rolled-back node had recovered. That node then counted as lost beside a second rollback, and the shard waited for an operator. | [Fixed](bugs/late-announcement.md) |
 | 51704 with `--load` at `ea9c697` | A joint epoch began just after a staying member had become slow. The joining node's log followed that member's, so the new set had no quorum, and tickets waited 1.3 s. | [Fixed](slow-members.md#sources) |
 
 ## Not modelled
