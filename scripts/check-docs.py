@@ -7,7 +7,7 @@ from collections.abc import Iterator
 from pathlib import Path
 
 ROOT = Path(__file__).resolve().parent.parent
-PAGES = [ROOT / "README.md", *sorted(ROOT.glob("docs/*.md"))]
+PAGES = [ROOT / "README.md", *sorted(ROOT.glob("docs/**/*.md"))]
 
 
 def list_anchors(page: Path) -> set[str]:
@@ -31,7 +31,7 @@ def check_rust_snippets(page: Path) -> Iterator[str]:
 
 
 def check_test_names() -> Iterator[str]:
-    page = ROOT / "docs/guarantees.md"
+    page = ROOT / "docs/internals/testing.md"
     sources = "".join(path.read_text() for path in ROOT.glob("crates/*/tests/**/*.rs"))
     for name in re.findall(r"`([a-z]+(?:_[a-z]+)+)`", page.read_text().split("## Tests")[1]):
         if f"fn {name}(" not in sources:
