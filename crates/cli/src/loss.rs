@@ -204,6 +204,8 @@ fn has_starting_member(status: &ClusterStatus) -> bool {
         let Some(own) = &node.status else { return node.replica_count > 0 };
         let mut conditions = own.incomplete_shards.iter().map(|(_, condition)| condition);
         own.map_version < status.map_version
-            || conditions.any(|it| matches!(it, ShardCondition::WaitingForPeers(_)))
+            || conditions.any(|it| {
+                matches!(it, ShardCondition::WaitingForPeers(_) | ShardCondition::WaitingForMemory)
+            })
     })
 }

@@ -5,9 +5,10 @@ use std::io;
 use std::os::unix::fs::FileExt;
 use std::path::Path;
 use std::thread;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
+use pagegate_metrics::read_anonymous_memory_bytes;
 use pagegate_transport::{NodeConfig, build_runtime};
 use tokio::runtime::Builder;
 
@@ -27,7 +28,10 @@ pub fn run_store(config_path: impl AsRef<Path>) -> Result<()> {
     initialize_logging("info", LogFormat::Text);
     let config = NodeConfig::from_file(config_path)?;
     raise_open_file_limit();
-    spawn_memory_purge().context("cannot start a thread")?;
+    // `run_node` reports a table that is invalid.
+    let budget_bytes =
+        pagegate_store::read_storage_options(&config).unwrap_or_default().memory_bytes;
+    spawn_memory_purge(budget_bytes).context("cannot start a thread")?;
     let pid_path = get_pid_path(config_path);
     let Some(pid_file) = lock_pid_file(&pid_path, &config.data_directory)? else {
         return serve_until_shutdown(config);
@@ -55,22 +59,29 @@ fn serve_until_shutdown(config: NodeConfig) -> Result<()> {
     result.with_context(|| format!("node {id}"))
 }
 
-/// Returns freed memory to the kernel once a minute, on a thread of its own. By default the
-/// allocator does so after a second, on the next thread that frees memory. That can be a commit
-/// thread with the node's lock, and the next checkpoint cycle then faults the memory in again.
-fn spawn_memory_purge() -> io::Result<()> {
+/// Returns freed memory to the kernel on a thread of its own: soon after the start, once a minute, and
+/// whenever the process is near `budget_bytes`. By default the allocator does so after a second, on the
+/// next thread that frees memory. That can be a commit thread with the node's lock, and the next
+/// checkpoint cycle then faults the memory in again.
+fn spawn_memory_purge(budget_bytes: u64) -> io::Result<()> {
     const PURGE_INTERVAL: Duration = Duration::from_secs(60);
+    const CHECK_INTERVAL: Duration = Duration::from_millis(250);
     // A negative delay would disable the explicit purge too.
     const UNREACHED_DELAY_MS: std::ffi::c_long = 3_600_000;
     // SAFETY: no other thread has started, and the option takes any number of milliseconds.
     unsafe {
         libmimalloc_sys::mi_option_set(libmimalloc_sys::mi_option_purge_delay, UNREACHED_DELAY_MS)
     };
-    let purge = || {
+    let purge = move || {
+        let (start, mut next_purge) = (Instant::now(), CHECK_INTERVAL);
         loop {
-            thread::sleep(PURGE_INTERVAL);
-            // SAFETY: any thread may call it at any time.
-            unsafe { libmimalloc_sys::mi_collect(true) };
+            thread::sleep(CHECK_INTERVAL);
+            let age = start.elapsed();
+            if age >= next_purge || read_anonymous_memory_bytes() >= budget_bytes / 4 * 3 {
+                // SAFETY: any thread may call it at any time.
+                unsafe { libmimalloc_sys::mi_collect(true) };
+                next_purge = age + age.min(PURGE_INTERVAL);
+            }
         }
     };
     thread::Builder::new().name("store-purge".to_owned()).spawn(purge).map(drop)

@@ -29,7 +29,7 @@ pub use engine::{
 pub use error::{OpenError, StorageError};
 pub use index::{IdleIndex, is_index_verification_due};
 pub use inspection::{inspect_directory, read_cluster_id};
-pub use options::StorageOptions;
+pub use options::{RESIDENT_LOG_BYTES, StorageOptions};
 pub use outbox::{Destination, Group, Outbox};
 pub use recovery::{RecoveredState, recover_state};
 pub use root::Identity;

@@ -8,13 +8,13 @@ use serde::Deserialize;
 /// The node's memory by default, as a fraction of what the process may use. The kernel's cache needs the rest.
 const MEMORY_LIMIT_DIVISOR: u64 = 2;
 const MIN_MEMORY_BYTES: u64 = 64 << 20;
-/// What an idle database takes while it is in memory.
-const RESIDENT_LOG_BYTES: u64 = 2 << 10;
+/// What a database takes while it is in memory, without its records.
+pub const RESIDENT_LOG_BYTES: u64 = 2 << 10;
 
 /// The limits of the storage engine.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct StorageOptions {
-    /// The budget that the three limits below and `max_resident_log_count` derive from.
+    /// The budget that the three limits below and those of the logs derive from.
     pub memory_bytes: u64,
     /// The memory for the indexes of the layers that are being read. One takes 24 bytes for each page.
     pub layer_cache_bytes: u64,
@@ -53,6 +53,10 @@ pub struct StorageOptions {
     pub min_fold_bytes: u64,
     /// With more logs than this in memory, the idle ones move to the index.
     pub max_resident_log_count: usize,
+    /// From this many logs in memory on, restarts, comparisons and the archive yield theirs.
+    pub scarce_log_count: usize,
+    /// From this many on, the node refuses to open a database that is not among them.
+    pub max_log_count: usize,
 }
 
 impl Default for StorageOptions {
@@ -78,6 +82,8 @@ impl Default for StorageOptions {
             layer_slack_bytes: 64 << 10,
             min_fold_bytes: 4 << 10,
             max_resident_log_count: 1 << 15,
+            scarce_log_count: 5 << 16,
+            max_log_count: 10 << 16,
         }
     }
 }
@@ -118,8 +124,8 @@ impl StorageOptions {
         now >= last_start.map_or(first_start, |start| start.saturating_add(self.erasure_interval))
     }
 
-    /// Returns the defaults, lowered to fit `memory_bytes`: 3/8 for records, 1/8 for replies, and 1/16 each
-    /// for the layers' indexes and for idle logs. The rest is for group commits, jobs and the allocator.
+    /// Returns the defaults, lowered to fit `memory_bytes`: 3/8 for records, 5/16 for logs, 1/8 for replies,
+    /// and 1/16 for the layers' indexes. The rest is for group commits, jobs and the allocator.
     fn from_memory(memory_bytes: u64) -> Self {
         let defaults = Self::default();
         let resident_count = (memory_bytes / 16 / RESIDENT_LOG_BYTES) as usize;
@@ -129,6 +135,8 @@ impl StorageOptions {
             reply_queue_bytes: defaults.reply_queue_bytes.min(memory_bytes / 8),
             layer_cache_bytes: defaults.layer_cache_bytes.min(memory_bytes / 16),
             max_resident_log_count: defaults.max_resident_log_count.min(resident_count),
+            scarce_log_count: 5 * resident_count / 2,
+            max_log_count: 5 * resident_count,
             ..defaults
         }
     }
@@ -187,8 +195,8 @@ mod tests {
             let used_bytes = options.get_wal_limit_bytes()
                 + options.reply_queue_bytes
                 + options.layer_cache_bytes
-                + options.max_resident_log_count as u64 * RESIDENT_LOG_BYTES;
-            assert!(used_bytes <= options.memory_bytes / 8 * 5, "{options:?}");
+                + options.max_log_count as u64 * RESIDENT_LOG_BYTES;
+            assert!(used_bytes <= options.memory_bytes / 8 * 7, "{options:?}");
             assert_eq!(options.memory_bytes, (limit_mib << 19).max(MIN_MEMORY_BYTES));
         }
     }

@@ -156,13 +156,17 @@ pub enum ShardCondition {
     Syncing,
     /// A learner's copy would leave too little disk space for the commits of the node's own shards.
     LacksSpace,
+    /// The node restarted or is joining, and copies other shards first: `memory_mib` cannot hold all.
+    WaitingForMemory,
 }
 
 impl ShardCondition {
     /// Returns whether the replica votes, on all but the databases that the condition counts.
     pub fn is_voting(&self) -> bool {
         match self {
-            Self::WaitingForPeers(_) | Self::WaitingForOperator(_) => false,
+            Self::WaitingForPeers(_) | Self::WaitingForOperator(_) | Self::WaitingForMemory => {
+                false
+            }
             Self::CatchingUp(_) | Self::NoIntactCopy(_) | Self::Syncing | Self::LacksSpace => true,
         }
     }
@@ -184,6 +188,7 @@ impl fmt::Display for ShardCondition {
             ),
             Self::Syncing => formatter.write_str("caught up, and waiting for the fsync"),
             Self::CatchingUp(count) => write!(formatter, "catching up on {count} databases"),
+            Self::WaitingForMemory => formatter.write_str("waiting for other shards to catch up"),
             Self::LacksSpace => formatter.write_str("joining, and waiting for disk space"),
             Self::NoIntactCopy(count) => write!(
                 formatter,

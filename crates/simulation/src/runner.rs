@@ -113,6 +113,7 @@ pub fn run_seed(seed: u64, options: RunOptions) -> Report {
     }
     if options.evicts_logs {
         profile.storage.max_resident_log_count = 0;
+        profile.storage.scarce_log_count = [0, 3, usize::MAX][(seed % 3) as usize];
         // A log is idle only after a pass of the comparison with its peers, which takes seconds.
         profile.max_step_interval = profile.max_step_interval.max(Duration::from_millis(800));
         if profile.max_page_count <= 64 && !options.has_points {

@@ -26,5 +26,7 @@ pub use pagegate_engine::{
     inspect_directory, wal,
 };
 pub use recovery::recover_node;
-pub use server::{ArchiveStatus, PointResult, request_archive_status, request_point};
+pub use server::{
+    ArchiveStatus, PointResult, read_storage_options, request_archive_status, request_point,
+};
 pub use shared_node::{NodeGuard, RunBlocking, SharedNode};

@@ -2,6 +2,7 @@
 
 mod admission;
 mod credit;
+mod memory;
 mod partitions;
 mod points;
 
@@ -235,6 +236,9 @@ impl Node {
             return self
                 .outbox
                 .send_reply(connection, &Reply::Unavailable { nonce, token: 0, reason });
+        }
+        if let Some(refusal) = self.refuse_open(&request) {
+            return self.outbox.send_reply(connection, &refusal);
         }
         self.replica.handle_request(connection, role, request, now, &mut self.outbox);
     }

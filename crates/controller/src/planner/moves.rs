@@ -122,12 +122,15 @@ impl MoveTracker {
         for (shard, state) in &mut self.moves {
             let joining = state.replacement.joining;
             // A node copies its shards in any order, so one may wait for the others.
-            if state.min_remaining_work.is_some() && progressing_ids.contains(&joining) {
+            let condition = find_status(joining).and_then(|status| status.find_condition(*shard));
+            let is_queued = matches!(condition, Some(ShardCondition::WaitingForMemory));
+            if (state.min_remaining_work.is_some() || is_queued)
+                && progressing_ids.contains(&joining)
+            {
                 state.time_since_progress = Duration::ZERO;
             }
             let stall_count = self.stall_counts.get(shard).copied().unwrap_or(0);
             let timeout = self.timeout.saturating_mul(1 << stall_count.min(MAX_TIMEOUT_EXPONENT));
-            let condition = find_status(joining).and_then(|status| status.find_condition(*shard));
             let write_time = (self.write_times.get(&joining).map(|it| it.longest_completed))
                 .filter(|_| !matches!(condition, Some(ShardCondition::WaitingForPeers(_))));
             if state.time_since_progress

@@ -15,6 +15,11 @@ use crate::pages::WrittenFile;
 use crate::root::{Root, RootFiles};
 use crate::{Directory, StorageError};
 
+/// A start reads the whole catalog. It is rewritten once it stores this many entries for each current
+/// one, and this many more, as after an eviction.
+const MAX_STORED_ENTRY_RATIO: usize = 8;
+const STORED_ENTRY_SLACK_COUNT: usize = 1024;
+
 type WriteRoot = fn(&mut RootFiles, &Directory, &mut Root) -> Result<(), StorageError>;
 
 /// The disk work of one commit.
@@ -106,6 +111,8 @@ pub(crate) struct Committer {
     pub map: Arc<ClusterMap>,
     pub shards: Vec<(ShardId, ShardRecord)>,
     pub needs_rewrite: bool,
+    /// The entries in all parts of the catalog.
+    pub stored_entry_count: usize,
     /// The root of a commit that failed after it wrote its catalog. One copy may hold it, so that
     /// catalog must stay, and no other is written until both copies do.
     unwritten_root: Option<Root>,
@@ -120,6 +127,7 @@ impl Committer {
             map,
             shards: Vec::new(),
             needs_rewrite: false,
+            stored_entry_count: 0,
             unwritten_root: None,
             root_files: Some(root_files),
         }
@@ -136,11 +144,15 @@ impl Committer {
     pub fn begin_commit(&mut self, inventory: &mut Inventory) -> Commit {
         let root_files = self.root_files.take().expect("one commit runs at a time");
         let mut root = self.root.clone();
-        if std::mem::take(&mut self.needs_rewrite) || root.catalog.is_full() {
+        let is_sparse = self.stored_entry_count
+            > MAX_STORED_ENTRY_RATIO * inventory.count_entries() + STORED_ENTRY_SLACK_COUNT;
+        if std::mem::take(&mut self.needs_rewrite) || root.catalog.is_full() || is_sparse {
             root.catalog = CatalogReference::new(inventory.allocate_number());
+            self.stored_entry_count = 0;
         }
         root.runs = inventory.index.get_runs().iter().map(|run| run.reference).collect();
         let (entries, freed_files) = inventory.take_changes(root.catalog.is_empty());
+        self.stored_entry_count += entries.len();
         let part = Part { map: self.map.clone(), shards: self.shards.clone(), entries };
         Commit { root, unwritten_root: self.unwritten_root.take(), root_files, part, freed_files }
     }

@@ -31,8 +31,16 @@ use crate::{Directory, StorageError, StorageOptions};
 const MAX_EXAMINED_COUNT: usize = 512;
 /// The least time between two such calls.
 const STEP_INTERVAL: Duration = Duration::from_millis(4);
-/// So many additional logs in memory start a checkpoint, after which they can be idle.
+/// So many additional logs in memory start a checkpoint, after which they can be idle. With a small
+/// budget it is an eighth of `max_log_count`.
 const LOGS_PER_CHECKPOINT: usize = 1 << 15;
+/// A node that has an index also writes this fraction of `max_resident_log_count`. The few logs that
+/// would remain of a burst keep the allocator from returning most of its pages.
+const MIN_BATCH_DIVISOR: usize = 32;
+/// The time between two checkpoints while the node refuses opens.
+const FULL_CHECKPOINT_INTERVAL: Duration = Duration::from_secs(5);
+/// The time between two selections while memory is scarce.
+const SCARCE_SELECTION_INTERVAL: Duration = Duration::from_millis(500);
 /// The most entries that one job adds to the index, or returns to memory.
 const MAX_BATCH_LENGTH: usize = 1 << 16;
 /// The sparse files whose entries one search finds. A shared segment has at most 1,024.
@@ -168,6 +176,9 @@ pub(super) struct Evictor {
     next_step: Duration,
     /// The fewest logs in memory since the last request for a checkpoint.
     min_resident_count: usize,
+    /// Whether the next request is due because no log can be added, and when to check that again.
+    is_memory_full: bool,
+    next_memory_check: Duration,
     /// The accepted connections. Without them, every log with an owner stays in memory.
     pub open_connections: Option<BTreeSet<ConnectionId>>,
 }
@@ -187,11 +198,10 @@ impl Evictor {
 
     pub fn needs_checkpoint(&mut self, replica: &Replica, options: &StorageOptions) -> bool {
         let count = replica.count_resident_logs();
-        let is_due = count
-            >= self
-                .min_resident_count
-                .max(options.max_resident_log_count)
-                .saturating_add(LOGS_PER_CHECKPOINT);
+        let added_count = LOGS_PER_CHECKPOINT.min(options.max_log_count / 8);
+        let base_count = self.min_resident_count.max(options.max_resident_log_count);
+        let is_due = count >= base_count.saturating_add(added_count)
+            || std::mem::take(&mut self.is_memory_full);
         self.min_resident_count = if is_due { count } else { self.min_resident_count.min(count) };
         is_due
     }
@@ -309,8 +319,12 @@ impl Evictor {
         if now < self.next_selection && self.cursor.is_none() {
             return None;
         }
-        self.next_selection = now + options.checkpoint_interval / SELECTIONS_PER_CHECKPOINT;
-        if context.replica.count_resident_logs() > options.max_resident_log_count {
+        let interval = options.checkpoint_interval / SELECTIONS_PER_CHECKPOINT;
+        let is_scarce = context.replica.is_memory_scarce();
+        self.next_selection =
+            now + if is_scarce { interval.min(SCARCE_SELECTION_INTERVAL) } else { interval };
+        let divisor = if context.inventory.index.is_empty() { 1 } else { MIN_BATCH_DIVISOR };
+        if context.replica.count_resident_logs() > options.max_resident_log_count / divisor {
             self.phase = Phase::Selecting(Vec::new());
             return None;
         }
@@ -353,6 +367,11 @@ impl Evictor {
             return None;
         }
         self.next_step = now + STEP_INTERVAL;
+        if now >= self.next_memory_check
+            && context.replica.count_resident_logs() >= context.options.max_log_count
+        {
+            (self.is_memory_full, self.next_memory_check) = (true, now + FULL_CHECKPOINT_INTERVAL);
+        }
         let split_slice = |entries: &mut Entries| {
             entries.split_off(entries.len().saturating_sub(MAX_EXAMINED_COUNT))
         };
@@ -360,7 +379,15 @@ impl Evictor {
             Phase::Waiting => self.start_phase(&mut context, now),
             Phase::Selecting(mut entries) => {
                 match self.select_entries(&mut entries, &mut context) {
-                    true => Self::plan_merge(entries, &mut context).map(IndexTask::Write),
+                    true => {
+                        let max_count = context.options.max_resident_log_count;
+                        if context.replica.count_resident_logs() <= max_count
+                            && entries.len() <= max_count / MIN_BATCH_DIVISOR
+                        {
+                            entries.clear();
+                        }
+                        Self::plan_merge(entries, &mut context).map(IndexTask::Write)
+                    }
                     false => {
                         self.phase = Phase::Selecting(entries);
                         None

@@ -66,6 +66,7 @@ impl OpenStore {
         let damaged_copy_count = root_files.damaged_count + u64::from(catalog.has_damaged_copy);
         let mut committer = Committer::new(root, root_files, catalog.map);
         (committer.shards, committer.needs_rewrite) = (catalog.shards, catalog.needs_rewrite);
+        committer.stored_entry_count = catalog.entries.len();
         let inventory = Inventory::new(catalog.entries, &files, last_file_number);
         Ok(Self { inventory, committer, damaged_layers, damaged_copy_count })
     }

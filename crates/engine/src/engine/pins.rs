@@ -142,6 +142,12 @@ impl Pins {
         ended
     }
 
+    /// Returns whether a point may still need the heads of the last pause, while memory is scarce.
+    pub fn needs_saved_heads(&self, is_memory_full: bool, now: Duration) -> bool {
+        now < self.pause_time
+            + if is_memory_full { SCARCE_SPACE_TIMEOUT } else { SAVED_HEAD_TIMEOUT }
+    }
+
     /// Ends the pins of `shard` at its saved heads, and with `ends_reservations` the others too.
     pub fn release_shard(
         &mut self,

@@ -16,13 +16,14 @@ use std::time::Duration;
 
 use pagegate_protocol::health::LAG_DETECTION_TIME;
 use pagegate_protocol::{
-    DatabaseId, Incarnations, LogSummary, NodeId, Position, Reply, Request, ShardConfig, ShardId,
+    DatabaseId, Incarnations, Leaves, LogSummary, MAX_LISTED_LOG_COUNT, NodeId, Position, Reply,
+    Request, ShardConfig, ShardId,
 };
 
 use super::database::Database;
-use super::{ConnectionId, Replica, ReplicaOutput};
+use super::{ConnectionId, Log, Replica, ReplicaOutput};
 use crate::Votes;
-use crate::instrumentation::count_branch;
+use crate::instrumentation::{Bug, count_branch, has_bug};
 use crate::quorum::find_durable_head;
 
 /// The time between two passes over a shard's changed logs.
@@ -42,6 +43,8 @@ struct Agreement {
     /// The configuration epoch, the head and the durable index.
     version: (u32, Position, u64),
     slot_mask: u8,
+    /// Whether a pass has sent that version.
+    is_sent: bool,
 }
 
 /// The request in flight of one shard.
@@ -116,7 +119,7 @@ impl Agreement {
     fn get_mask(&mut self, config: &ShardConfig, own: &LogSummary) -> &mut u8 {
         let version = (config.epoch, own.head.position, own.durable_index);
         if self.version != version {
-            *self = Self { version, slot_mask: 0 };
+            *self = Self { version, ..Self::default() };
         }
         &mut self.slot_mask
     }
@@ -147,6 +150,7 @@ impl Replica {
 
     /// Sends the next changed logs of shard `id` to the connected peers that may lack them.
     fn send_page(&mut self, id: ShardId, now: Duration, output: &mut impl ReplicaOutput) {
+        let is_memory_scarce = self.is_memory_scarce();
         let ChangedLogs { logs: changed, passes, .. } = &mut self.changed_logs;
         let (shard, Some(pass)) = (&self.shards[&id], passes.get_mut(&id)) else { return };
         let Some(incarnations) = shard.get_vote() else { return };
@@ -170,10 +174,24 @@ impl Replica {
             };
             let own = database.summarize();
             let missing_mask = peer_mask & !*agreement.get_mask(&config, &own);
-            if missing_mask == 0 {
+            let is_deferred = is_memory_scarce
+                && (agreement.is_sent || missing_mask & connected_mask == 0)
+                && own.durable_index == own.head.position.index
+                && database.catch_up.is_none();
+            if missing_mask == 0 || is_deferred {
+                let peers = (0..).zip(config.iter_nodes());
+                for (_, peer) in peers.filter(|(slot, _)| missing_mask & 1 << slot != 0) {
+                    count_branch("comparison: leaf deferred");
+                    let leaf = Leaves::new(&(first..=last)).get_leaf(database_id);
+                    if !has_bug(Bug::ForgetDeferredLeaf) {
+                        self.memory.defer_leaf(peer, id, leaf);
+                    }
+                    self.memory.delay_loads(peer, now);
+                }
                 database.is_changed = false;
                 agreed_ids.push(database_id);
             } else if missing_mask & connected_mask != 0 && database.is_recovered() {
+                agreement.is_sent = true;
                 logs.push(own);
             }
         }
@@ -309,16 +327,25 @@ impl Replica {
         now: Duration,
         output: &mut impl ReplicaOutput,
     ) {
-        let own = self.databases.get(&peer_log.database).map(|own| own.log.get_head());
+        let own = self.databases.get(&peer_log.database).map(|own| &own.log);
+        let (own, durable_index) = (own.map(Log::get_head), own.map_or(0, Log::get_durable_index));
         let rank = peer_log.head.get_rank();
         if rank > own.unwrap_or_default().get_rank() {
+            // The peer compares the log again until they agree.
+            let lagging_count = self.copies.lagging.len();
+            if lagging_count >= MAX_LISTED_LOG_COUNT
+                && self.memory.is_scarce(lagging_count)
+                && !self.is_log_resident(peer_log.database)
+            {
+                return;
+            }
             count_branch("comparison: lagging log found");
             let database = Self::get_or_insert(&mut self.databases, peer_log.database);
             let catch_up = self.copies.add_unconfirmed_target(database, rank, now);
             catch_up.source.get_or_insert(node);
             catch_up.file_size = peer_log.file_size;
             catch_up.is_reported_empty = peer_log.file_size == 0;
-        } else if own == Some(peer_log.head) {
+        } else if own == Some(peer_log.head) && peer_log.durable_index > durable_index {
             // A host declares the end of a log only once, and this member may have missed it.
             let database = Self::get_or_insert(&mut self.databases, peer_log.database);
             database.declare_durable(peer_log.head.generation, peer_log.durable_index, output);

@@ -102,6 +102,8 @@ pub(super) struct Databases {
     unrecorded: Option<(DatabaseId, (LagCounts, Position))>,
     /// The pauses of this process so far.
     pause_number: u32,
+    /// Whether the heads of the last pause can still be listed.
+    has_saved_heads: bool,
 }
 
 // The boxes are a part of the values' type, which callers name.
@@ -117,6 +119,7 @@ impl Databases {
             idle: IdleDatabases::new(map),
             unrecorded: None,
             pause_number: 0,
+            has_saved_heads: false,
         }
     }
 
@@ -124,11 +127,11 @@ impl Databases {
         self.count_resident() + self.idle.count
     }
 
-    fn count_resident(&self) -> usize {
+    pub fn count_resident(&self) -> usize {
         self.partition_indexes.len()
     }
 
-    fn is_resident(&self, id: &DatabaseId) -> bool {
+    pub fn is_resident(&self, id: &DatabaseId) -> bool {
         self.find_partition(id).is_some()
     }
 
@@ -199,6 +202,10 @@ impl Databases {
         self.record_last_change();
         let index = self.partition_indexes.remove(id)?;
         let database = self.partitions[index].entries.remove(id)?.database;
+        let entries = &mut self.partitions[index].entries;
+        if entries.len() < entries.capacity() / 16 {
+            entries.shrink_to(2 * entries.len());
+        }
         assert!(database.catch_up.is_none(), "the lagging database {id} was removed");
         Some(database)
     }

@@ -16,6 +16,7 @@ mod interface;
 mod lag_counts;
 mod log;
 mod membership;
+mod memory;
 mod pages;
 mod partition;
 mod patch_groups;
@@ -49,6 +50,7 @@ pub use self::databases::{IdleLogs, IdleTotals, LogPartition};
 pub use self::interface::*;
 pub use self::log::{BasePages, Log, PageCondition};
 use self::membership::Membership;
+use self::memory::LogMemory;
 pub use self::patch_groups::PatchGroup;
 pub use self::shard::{PendingHistory, ShardRecord};
 use self::shard::{ProbeAnswer, Shard};
@@ -70,6 +72,7 @@ pub struct Replica {
     copies: Copies,
     silent_nodes: SilentNodes,
     changed_logs: ChangedLogs,
+    memory: LogMemory,
     confirmations: Confirmations,
     /// The connected peers, with the time of their last reply.
     last_heard: BTreeMap<NodeId, Duration>,
@@ -101,6 +104,7 @@ impl Replica {
             copies: Copies::default(),
             silent_nodes: SilentNodes::default(),
             changed_logs: ChangedLogs::default(),
+            memory: LogMemory::default(),
             confirmations: Confirmations::default(),
             last_heard: BTreeMap::new(),
             start_token: start_nonce,
@@ -242,6 +246,8 @@ impl Replica {
         self.tick_membership(now, output);
         self.tick_silent_nodes(now, output);
         self.tick_shards(now, output);
+        self.admit_listings(now, output);
+        self.load_deferred_leaves(now);
         self.tick_changed_logs(now, output);
         self.tick_copies(now, output);
         self.tick_confirmations(now);
@@ -293,8 +299,9 @@ impl Replica {
         let conditions = self.shards.iter().filter_map(|(id, shard)| {
             Some((
                 *id,
-                shard
-                    .get_wait()
+                (self.is_waiting_for_memory(shard) && shard.get_vote().is_none())
+                    .then_some(ShardCondition::WaitingForMemory)
+                    .or_else(|| shard.get_wait())
                     .or_else(|| self.find_awaited_peers(shard))
                     .or_else(|| self.find_catch_up_condition(*id))
                     .or_else(|| self.find_confirmation_condition(*id))

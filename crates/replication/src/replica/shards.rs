@@ -46,6 +46,7 @@ impl Replica {
             ids: self.map.get_id_range(id),
             copies: &mut self.copies,
             changed_logs: &mut self.changed_logs,
+            memory: &mut self.memory,
             last_heard: &self.last_heard,
             process_nonce: self.start_token,
             page_length: self.page_length,
@@ -198,6 +199,15 @@ impl Replica {
     /// Iterates over the shards that vote, except on databases that are below their required rank.
     pub fn iter_recovering_shards(&self) -> impl Iterator<Item = ShardId> {
         self.iter_lagging_shards(Lag::Unrecovered).filter(|id| self.shards[id].is_recovering())
+    }
+
+    /// Returns the number of logs that the starts are copying, without those whose copy has failed.
+    pub(super) fn count_recovering_logs(&self) -> usize {
+        let count_logs = |shard| {
+            let failed_count = self.count_lagging_logs(shard, Lag::RequiredCopyFailed);
+            self.count_lagging_logs(shard, Lag::Unrecovered).saturating_sub(failed_count) as usize
+        };
+        self.iter_lagging_shards(Lag::Unrecovered).map(count_logs).sum()
     }
 
     /// Lists the shards that this node is joining and has copied, each with its current epoch, given

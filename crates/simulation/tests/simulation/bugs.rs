@@ -72,6 +72,7 @@ fn get_detection(bug: Bug) -> (&'static str, Option<fn()>) {
         Bug::CountReplacedEntry => ("wrong totals", Some(crate::idle_logs::an_idle_log_survives_a_power_loss_without_returning_to_memory)),
         Bug::ExposeEntryOfOlderRun => ("stale entry", Some(crate::idle_logs::a_lost_block_costs_only_its_shard_and_exposes_no_older_entry)),
         Bug::IgnoreLostIndexBlock => ("wrong loss", Some(crate::idle_logs::a_lost_block_costs_only_its_shard_and_exposes_no_older_entry)),
+        Bug::ForgetDeferredLeaf => ("no progress", Some(crate::log_memory::logs_that_a_partitioned_peer_lacks_leave_memory_and_reach_it_later)),
         Bug::ResendDifferentBytes => ("resend differs", None),
         Bug::IgnoreLostReply => {
             ("no progress", Some(flow_control::only_a_lost_record_is_sent_again))

@@ -58,6 +58,8 @@ fn the_fixed_seeds_pass_and_reach_every_fault_and_branch() {
     crate::staged_copies::a_copy_whose_files_cannot_be_written_starts_again();
     crate::idle_logs::a_lost_entry_is_lost_state_and_returns_from_the_peers();
     crate::idle_logs::a_lost_footer_is_lost_state_in_every_shard();
+    crate::log_memory::an_emptied_node_copies_its_shards_in_turns();
+    crate::log_memory::an_open_waits_while_open_databases_fill_the_memory_and_those_still_commit();
     crate::idle_logs::a_deleted_database_stays_deleted_and_frees_its_pages();
     page_store::the_scrub_rewrites_a_damaged_tail_from_memory();
     page_store::a_tail_that_is_damaged_at_a_start_is_lost_state();

@@ -10,7 +10,7 @@ use crate::support::*;
 
 const DATABASE_COUNT: usize = 6;
 
-fn wait_for_eviction(simulation: &mut Simulation) {
+pub fn wait_for_eviction(simulation: &mut Simulation) {
     simulation.wait_until("every log has left memory", |simulation| {
         let mut replicas = (0..4).filter_map(|node| simulation.get_replica(node));
         replicas.all(|replica| replica.count_resident_logs() == 0)
@@ -19,7 +19,7 @@ fn wait_for_eviction(simulation: &mut Simulation) {
     simulation.run_for(Duration::from_secs(3));
 }
 
-fn write_and_close(simulation: &mut Simulation, database: usize) -> u64 {
+pub fn write_and_close(simulation: &mut Simulation, database: usize) -> u64 {
     let session = simulation.open_database(0, database);
     let sequence = simulation.write_durably(session, Write::Fill(2));
     simulation.start_clean_close(session);

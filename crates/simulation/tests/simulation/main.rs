@@ -20,6 +20,7 @@ mod gray_nodes;
 mod histories;
 mod idle_logs;
 mod idle_tails;
+mod log_memory;
 mod losses;
 mod membership;
 mod membership_safety;

@@ -55,6 +55,10 @@ impl Node {
 
     /// The driver calls it about once a second.
     pub fn expire_pins(&mut self, now: Duration) -> Pins {
+        let pins = &self.engine.checkpointer.pins;
+        if self.replica.is_memory_scarce() && !pins.needs_saved_heads(self.is_memory_full(), now) {
+            self.replica.discard_saved_heads();
+        }
         self.engine.checkpointer.pins.expire_pins(is_space_scarce(&self.outbox, &self.options), now)
     }
 }

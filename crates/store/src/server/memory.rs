@@ -5,15 +5,28 @@ use pagegate_metrics::{Exposition, read_anonymous_memory_bytes};
 use super::Server;
 
 pub(super) fn add_memory_metrics(server: &Server, exposition: &mut Exposition) {
-    let resident_count = server.node.lock().get_replica().count_resident_logs() as u64;
+    let node = server.node.lock();
+    let (usage, replica) = (node.get_memory_usage(), node.get_replica());
+    let (resident_count, leaf_count) =
+        (replica.count_resident_logs(), replica.count_deferred_leaves());
+    drop(node);
     for (name, help, value) in [
         (
             "memory_budget_bytes",
             "The memory from which the node's limits derive",
-            server.memory_bytes,
+            usage.budget_bytes,
         ),
         ("memory_used_bytes", "Resident memory that no file backs", read_anonymous_memory_bytes()),
-        ("resident_logs", "Databases in memory, at about 2 KiB each", resident_count),
+        ("resident_logs", "Databases in memory", resident_count as u64),
+        ("log_memory_bytes", "Their memory, without their records", usage.log_bytes),
+        ("log_memory_limit_bytes", "The value at which opens are refused", usage.log_limit_bytes),
+        ("tail_memory_bytes", "Stored records that are not folded into pages", usage.tail_bytes),
+        (
+            "wake_time_memory_bytes",
+            "Memory for finding the databases that are due",
+            usage.wake_time_bytes,
+        ),
+        ("deferred_ranges", "Ranges of idle databases to compare with a peer", leaf_count as u64),
         (
             "index_memory_bytes",
             "Memory for finding the other databases on the disk",

@@ -86,8 +86,6 @@ struct Server {
     directory: Directory,
     context: JobContext,
     index: Arc<IdleIndex>,
-    /// See [`StorageOptions::memory_bytes`].
-    memory_bytes: u64,
     path_check: PathCheck,
     /// Ends the server, so that the node goes into standby.
     suspension: Notify,
@@ -175,6 +173,13 @@ impl Drop for PanicGuard<'_> {
     }
 }
 
+/// Parses the `[storage]` table of `config`, with the defaults for this process's memory limit.
+pub fn read_storage_options(config: &NodeConfig) -> Result<StorageOptions, NodeError> {
+    let table = config.storage.clone().unwrap_or_default();
+    StorageOptions::from_table(table, pagegate_metrics::read_memory_limit_bytes())
+        .map_err(NodeError::Options)
+}
+
 /// The parsed tables of a node's configuration.
 pub(crate) struct ServerOptions {
     storage: StorageOptions,
@@ -185,11 +190,7 @@ pub(crate) struct ServerOptions {
 impl ServerOptions {
     /// Also checks the credential, before the node touches its data directory.
     pub fn from_config(config: &NodeConfig) -> Result<Self, NodeError> {
-        let storage = StorageOptions::from_table(
-            config.storage.clone().unwrap_or_default(),
-            pagegate_metrics::read_memory_limit_bytes(),
-        )
-        .map_err(NodeError::Options)?;
+        let storage = read_storage_options(config)?;
         let controller =
             ControllerOptions::from_table(config.controller.clone().unwrap_or_default())
                 .map_err(NodeError::ControllerOptions)?;
@@ -246,7 +247,6 @@ pub(crate) async fn run_server(
         this: this.clone(),
         context: threads::create_job_context(this.clone(), directory.clone(), options),
         index: node.get_index().clone(),
-        memory_bytes: options.memory_bytes,
         urgency: Mutex::new(node.get_urgency()),
         clients: access::ConnectedClients::new(node.get_map().access.clone()),
         node: SharedNode::new(node, |block| run_blocking(block)),

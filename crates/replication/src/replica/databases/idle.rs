@@ -175,8 +175,23 @@ impl Databases {
         digests
     }
 
+    /// Returns whether a database of `leaf` is not in memory.
+    pub fn has_idle_logs(&self, shard: ShardId, leaf: u8) -> bool {
+        self.idle.digests.get(&shard).is_some_and(|digests| digests[usize::from(leaf)] != 0)
+    }
+
+    /// Returns whether the database of `summary` is not in memory, and has that summary.
+    pub fn has_idle_log(&self, summary: &LogSummary) -> bool {
+        let id = summary.database;
+        !self.is_resident(&id)
+            && self
+                .idle
+                .find_log(id)
+                .is_some_and(|log| build_database(id, log).summarize() == *summary)
+    }
+
     /// Puts every database within `ids` into memory.
-    pub fn load_range(&mut self, ids: &RangeInclusive<DatabaseId>) {
+    fn load_range(&mut self, ids: &RangeInclusive<DatabaseId>) {
         let idle = self.idle.iter_logs(get_bounds(ids), 0).filter(|(id, _)| !self.is_resident(id));
         idle.collect_vec().into_iter().for_each(|(id, log)| self.load_log(id, log));
     }

@@ -62,8 +62,7 @@ impl Databases {
     pub(super) fn has_saved_head(&self, id: DatabaseId) -> bool {
         let entry = &self.partitions[self.partition_indexes[&id]].entries[&id];
         let log = &entry.database.log;
-        self.pause_number == 0
-            || entry.saved_head.get_head(self.pause_number, log) == log.get_head()
+        !self.has_saved_heads || entry.saved_head.get_head(self.pause_number, log) == log.get_head()
     }
 }
 
@@ -71,6 +70,12 @@ impl Replica {
     /// Saves the heads of all logs. The caller sends no vote until it ends the pause.
     pub fn start_pause(&mut self) {
         self.databases.pause_number += 1;
+        self.databases.has_saved_heads = true;
+    }
+
+    /// Lets the logs that have changed since the last pause leave memory.
+    pub fn discard_saved_heads(&mut self) {
+        self.databases.has_saved_heads = false;
     }
 
     pub fn get_pause_id(&self) -> PauseId {
@@ -104,6 +109,8 @@ impl Replica {
     ) -> Result<(Vec<SavedLog>, Option<DatabaseId>), &'static str> {
         if pause != self.get_pause_id() {
             return Err("it has restarted or paused again");
+        } else if !self.databases.has_saved_heads {
+            return Err("it has discarded the heads of the pause for lack of memory");
         }
         // The logs of a shard that it has left, or of an abandoned history, are removed.
         let has_same_logs = self.find_recovered_vote(shard).is_some() && {

@@ -193,6 +193,7 @@ impl Shard {
                 *best = (node, log);
             }
         }
+        context.memory.record_merge(self.id, best_logs.len(), now);
         if !self.is_recovered() {
             self.phase = Phase::Recovering;
             set_required_ranks(&best_logs, is_first_merge, now, context);
@@ -211,7 +212,7 @@ impl Shard {
         &self,
         summaries: &Summaries,
         best_logs: &BestLogs<'_>,
-        Context { databases, ids, changed_logs, .. }: &mut Context<'_, impl ReplicaOutput>,
+        Context { databases, ids, changed_logs, memory, .. }: &mut Context<'_, impl ReplicaOutput>,
     ) {
         let leaves = Leaves::new(ids);
         let count_best_copies = |id: DatabaseId| {
@@ -223,21 +224,20 @@ impl Shard {
             };
             summaries.values().filter(is_best).count()
         };
-        let may_differ = |leaf| {
-            let mut peers = self.iter_peers();
-            peers.any(|peer| {
-                summaries.get(&peer).is_none_or(|it| it.different_leaves.contains(leaf))
+        let iter_different_peers = |leaf| {
+            self.iter_peers().filter(move |peer| {
+                summaries.get(peer).is_none_or(|it| it.different_leaves.contains(leaf))
             })
         };
-        for leaf in (0..=u8::MAX).filter(|leaf| may_differ(*leaf)) {
-            databases.load_range(&leaves.get_id_range(leaf));
+        for leaf in (0..=u8::MAX).filter(|leaf| databases.has_idle_logs(self.id, *leaf)) {
+            iter_different_peers(leaf).for_each(|peer| memory.defer_leaf(peer, self.id, leaf));
         }
         // The merge of the promises has loaded `best_logs`, and a log on disk has no tail.
         databases.update_resident(ids.clone(), |database| {
             let log = &database.log;
             let is_changed = log.get_durable_index() < log.get_head().position.index
                 || best_logs.contains_key(&database.id)
-                || may_differ(leaves.get_leaf(database.id));
+                || iter_different_peers(leaves.get_leaf(database.id)).next().is_some();
             match &mut database.catch_up {
                 Some(catch_up) if catch_up.required.is_some() => {
                     catch_up.is_settled = count_best_copies(database.id) >= 2;

@@ -47,6 +47,7 @@ pub use self::record::{PendingHistory, ShardRecord};
 use self::summary_pages::{PeerSummary, SummaryAssembler};
 use super::catch_up::Copies;
 use super::changed_logs::ChangedLogs;
+use super::memory::LogMemory;
 use super::{Change, ConnectionId, Databases, ReplicaOutput};
 use crate::instrumentation::{Bug, count_branch, has_bug};
 
@@ -59,6 +60,7 @@ pub(super) struct Context<'a, Output> {
     pub ids: RangeInclusive<DatabaseId>,
     pub copies: &'a mut Copies,
     pub changed_logs: &'a mut ChangedLogs,
+    pub memory: &'a mut LogMemory,
     /// The connected peers.
     pub last_heard: &'a BTreeMap<NodeId, Duration>,
     pub process_nonce: u64,
@@ -180,10 +182,21 @@ impl Shard {
 
     /// Returns whether the peers' summaries are merged: during a start, and on the joining node
     /// until its copy of the joint epoch is complete.
-    fn needs_summaries(&self) -> bool {
+    pub fn needs_summaries(&self) -> bool {
         self.phase == Phase::Announcing
             || self.is_recovering() && !(self.is_copying_many_logs && self.lost_members.is_empty())
             || self.needs_final_merge()
+    }
+
+    /// Returns whether a peer's next page is of many leaves, and the merge could follow the listing.
+    pub fn can_list_many_logs(&self, last_heard: &BTreeMap<NodeId, Duration>) -> bool {
+        self.needs_summaries() && !self.assembler.is_empty() && {
+            let mut missing = self.list_missing_peers().into_iter();
+            missing
+                .clone()
+                .any(|it| self.assembler.has_many_leaves(it) && last_heard.contains_key(&it))
+                && (self.is_declared_intact || missing.all(|peer| last_heard.contains_key(&peer)))
+        }
     }
 
     /// Returns whether a vote or a replacement waits for the peers' replies.
@@ -335,6 +348,8 @@ impl Shard {
             selected.map_or(context.last_heard.contains_key(peer), |node| node == *peer)
         };
         for peer in self.list_missing_peers().into_iter().filter(is_polled) {
+            let may_list =
+                !self.assembler.has_many_leaves(peer) || context.memory.is_admitted(self.id);
             let request = match self.phase {
                 Phase::Probing(_) => self.build_probe(context.process_nonce),
                 _ => Request::Announce {
@@ -342,7 +357,8 @@ impl Shard {
                     config_epoch: self.record.config.epoch,
                     token: context.process_nonce,
                     incarnation: self.get_own_incarnation(),
-                    page: self.needs_summaries().then(|| self.assembler.get_next_page(peer)),
+                    page: (self.needs_summaries() && may_list)
+                        .then(|| self.assembler.get_next_page(peer)),
                 },
             };
             context.output.send_request(peer, &request);

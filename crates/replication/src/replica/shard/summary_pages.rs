@@ -6,6 +6,7 @@
 //!
 //! A log that no page lists was equal to this member's own when the digests arrived. Promises and ranks
 //! only rise until the next change of history, which discards the pages, so merging it would change nothing.
+//! For the same reason a listed log is dropped if the index has an equal one.
 
 use std::collections::BTreeMap;
 
@@ -20,6 +21,8 @@ pub(super) struct PeerSummary {
     pub summary: ShardSummary,
     /// The leaves whose digests differed.
     pub different_leaves: LeafSet,
+    /// Whether so many of them are listed that the shard needs its turn; see [`memory`](crate::replica::memory).
+    has_many_leaves: bool,
 }
 
 /// The incomplete summaries of one shard, each with its next page.
@@ -39,6 +42,14 @@ impl SummaryAssembler {
         self.0.get(&node).map_or(SummaryPage::Digests, |(_, page)| *page)
     }
 
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
+    pub fn has_many_leaves(&self, node: NodeId) -> bool {
+        self.0.get(&node).is_some_and(|(summary, _)| summary.has_many_leaves)
+    }
+
     /// With `needs_logs` false, the first page completes the summary.
     pub fn add_page<Output>(
         &mut self,
@@ -54,7 +65,8 @@ impl SummaryAssembler {
         let (joined, next_page) = match (self.0.remove(&node), page) {
             (Some((mut joined, _)), SummaryPage::Leaves(leaves, _)) => {
                 let mut logs = std::mem::take(&mut joined.summary.logs);
-                logs.append(&mut summary.logs);
+                let listed = std::mem::take(&mut summary.logs).into_iter();
+                logs.extend(listed.filter(|log| !context.databases.has_idle_log(log)));
                 if joined.summary != summary {
                     count_branch("restart: summary changed between its pages");
                     return AssemblyStep::RequestNextPage;
@@ -76,7 +88,8 @@ impl SummaryAssembler {
                 }
                 let next_page = SummaryPage::Leaves(leaves, ListPage::First);
                 let next_page = (leaves != LeafSet::default()).then_some(next_page);
-                (PeerSummary { summary, different_leaves }, next_page)
+                let has_many_leaves = leaves.iter().count() > context.count_few_logs();
+                (PeerSummary { summary, different_leaves, has_many_leaves }, next_page)
             }
         };
         match next_page.filter(|_| needs_logs) {
