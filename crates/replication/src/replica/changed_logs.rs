@@ -112,6 +112,12 @@ impl ChangedLogs {
             self.logs.insert(database.id, Agreement::default());
         }
     }
+
+    /// For a shard that has no further pass. A changed log would never leave memory.
+    pub fn remove(&mut self, database: &mut Database) {
+        database.is_changed = false;
+        self.logs.remove(&database.id);
+    }
 }
 
 impl Agreement {

@@ -184,6 +184,7 @@ impl Replica {
         self.shards.remove(&id);
         self.databases.update_resident(self.map.get_id_range(id), |database| {
             self.copies.cancel(database);
+            self.changed_logs.remove(database);
             database.clear_owner();
         });
         if self.databases.range(self.map.get_id_range(id)).next().is_some() {

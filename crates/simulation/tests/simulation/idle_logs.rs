@@ -214,6 +214,15 @@ pub fn a_node_that_leaves_a_shard_drops_its_idle_logs() {
 }
 
 #[test]
+fn a_node_that_leaves_a_shard_drops_the_logs_that_have_just_left_the_index() {
+    let mut simulation = start_idle_cluster();
+    write_and_close(&mut simulation, 0);
+    simulation.replace_member(SHARD, A, D);
+    simulation.wait_until("no log remains", |it| it.get_status(A).unwrap().database_count == 0);
+    simulation.check_recovery();
+}
+
+#[test]
 pub fn a_removed_log_does_not_return_from_an_older_run() {
     let mut simulation = start_cluster_with_shards(4);
     let get_shard =
