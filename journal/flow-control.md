@@ -15,7 +15,7 @@ The simulator reproduced all three once it charged CPU time and bandwidth (`simu
 
 One numbered request, `GetCredit`, does both jobs. A node answers it after everything that precedes it on the connection, so the answer
 returns the credit of those bytes and proves that each earlier request was answered or lost. Nothing is sent twice before that proof.
-[Architecture](../docs/architecture.md#flow-control-and-loss) lists the resulting rules.
+[Architecture](../docs/internals/architecture.md#flow-control-and-loss) lists the resulting rules.
 
 | Option | Outcome |
 |---|---|

@@ -8,6 +8,18 @@ from pathlib import Path
 
 ROOT = Path(__file__).resolve().parent.parent
 PAGES = [ROOT / "README.md", *sorted(ROOT.glob("docs/**/*.md"))]
+# The source file and the name of each struct, and the page and the section that list its keys.
+CONFIGURATION_TABLES = [
+    ("crates/host/src/config.rs", "HostConfig", "docs/configuration.md", "Hosts"),
+    ("crates/engine/src/options.rs", "StorageTable", "docs/configuration.md", "Nodes"),
+    ("crates/controller/src/options.rs", "ControllerOptions", "docs/configuration.md", "Nodes"),
+    (
+        "crates/store/src/server/archive/options.rs",
+        "ArchiveOptions",
+        "docs/history.md",
+        "Configure",
+    ),
+]
 
 
 def list_anchors(page: Path) -> set[str]:
@@ -38,17 +50,21 @@ def check_test_names() -> Iterator[str]:
             yield f"{page}: the test {name} does not exist"
 
 
-def check_host_keys() -> Iterator[str]:
-    page = ROOT / "docs/rust.md"
-    source = (ROOT / "crates/host/src/config.rs").read_text()
-    keys = set(re.findall(r"^    pub (\w+):", source, re.MULTILINE))
-    table = page.read_text().split("## Configuration")[1].split("\n## ")[0]
-    for key in sorted(keys ^ set(re.findall(r"^\| `(\w+)`", table, re.MULTILINE))):
-        yield f"{page}: the key {key} is in only one of HostConfig and the table"
+def check_configuration_keys() -> Iterator[str]:
+    for path, struct, page, heading in CONFIGURATION_TABLES:
+        body = (ROOT / path).read_text().split(f"struct {struct} {{")[1].split("\n}")[0]
+        keys = set(re.findall(r"^    (?:pub )?(\w+):", body, re.MULTILINE)) - {"cluster"}
+        section = (ROOT / page).read_text().split(f"## {heading}\n")[1].split("\n## ")[0]
+        for key in sorted(keys):
+            if not re.search(rf"^(\| [^|]*)?\b{key}\b", section, re.MULTILINE):
+                yield f"{page}: the section {heading} lacks the key {key} of {struct}"
+        if struct == "HostConfig":
+            for key in sorted(set(re.findall(r"^\| `(\w+)`", section, re.MULTILINE)) - keys):
+                yield f"{page}: {struct} has no key {key}"
 
 
 def main() -> None:
-    errors = [*check_test_names(), *check_host_keys()]
+    errors = [*check_test_names(), *check_configuration_keys()]
     for page in PAGES:
         errors += [*check_links(page), *check_rust_snippets(page)]
     sys.exit("\n".join(errors) or None)

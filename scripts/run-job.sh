@@ -23,6 +23,7 @@ run_job() {
     install) scripts/test-install.sh ;;
     rust) cargo nextest run --locked --workspace ;;
     doctests) cargo test --locked --workspace --doc --no-fail-fast -- --test-threads "$PAGEGATE_TEST_WORKERS" ;;
+    manual) PATH=$(realpath "${CARGO_TARGET_DIR:-target}/debug"):$PATH scripts/test-manual.py ;;
     # Both compile the TypeScript files of bindings/node in place.
     node) flock --close bindings/node bindings/node/test.sh ;;
     chaos) flock --close bindings/node scripts/test-chaos.sh ;;

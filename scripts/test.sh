@@ -1,13 +1,13 @@
 #!/usr/bin/env bash
 # Usage: scripts/test.sh [SUITE...]
 # Runs suites in parallel, and reports all failures at the end. The default is all of
-#   rust doctests node extension chaos
+#   rust doctests manual node extension chaos
 # and .ci/run adds
 #   lints clippy install oldest-sqlite
 set -euo pipefail
 shopt -s nullglob
 cd "$(dirname "$0")/.."
-[ $# -gt 0 ] || set -- rust doctests node extension chaos
+[ $# -gt 0 ] || set -- rust doctests manual node extension chaos
 
 # All compilation ends before the first test starts: its CPU and disk load would delay the tests that
 # have short timeouts.
@@ -15,7 +15,7 @@ build_jobs=() test_jobs=() packages=()
 for suite in "$@"; do
     case $suite in
     rust) build_jobs+=(build minio) test_jobs+=("$suite") ;;
-    doctests) build_jobs+=(build) test_jobs+=("$suite") ;;
+    doctests | manual) build_jobs+=(build) test_jobs+=("$suite") ;;
     node | extension | chaos) build_jobs+=(build drivers) test_jobs+=("$suite") ;;
     oldest-sqlite) build_jobs+=("$suite-build") test_jobs+=("$suite") packages+=(libsqlite3-dev pkg-config) ;;
     lints) build_jobs+=("$suite") packages+=(shellcheck) ;;
@@ -51,7 +51,7 @@ done
 
 # The closing lines of nextest, libtest, node --test, pytest and the test scripts.
 closing_pattern='^ *Summary \[|^ *(FAIL|TIMEOUT|SIG[A-Z]+) \[|^test result: [a-zA-Z]+\. [1-9]|^ℹ (tests|pass|fail|cancelled) |^✖ '
-closing_pattern+='|^(FAILED|ERROR) |^[0-9]+ (passed|failed).* in [0-9.]+s|^The (checker|installed) '
+closing_pattern+='|^(FAILED|ERROR) |^[0-9]+ (passed|failed).* in [0-9.]+s|^The (checker|installed|examples) '
 printf '\n==> Results after %s s\n' "$SECONDS"
 for path in "$PAGEGATE_LOG_DIRECTORY"/*.passed "${failed_paths[@]}"; do
     cat "$path"

@@ -81,6 +81,7 @@ Each file has a bug's symptom, cause and fix. [Known issues](../../docs/known-is
 - [An import releases the application's lock on its source, and leaks descriptors](import-releases-locks.md)
 - [Deletes freed nothing once the inodes were used up](inode-deadlock.md)
 - [A crash during the conversion from format 1 leaked its batch](interrupted-conversion.md)
+- [An interrupted import keeps its space](interrupted-import-keeps-space.md)
 - [A large backup cannot be restored with the settings that wrote it](large-backup-refused.md)
 - [A late announcement of a missing mount excluded the intact disk](late-announcement.md)
 - [A disk that was mounted while its node started was erased](late-mount.md)
@@ -89,6 +90,7 @@ Each file has a bug's symptom, cause and fix. [Known issues](../../docs/known-is
 - [A barrier was `Lost` although some of its calls survived](lost-barrier.md)
 - [A lost write of the cache disk becomes a durable lost update](lost-cache-write.md)
 - [Errors in the manual](manual-errors.md)
+- [A node's own merges made it refuse commits](merges-refuse-commits.md)
 - [Missing mounts formed an empty shard, and restored disks stayed lost](missing-mounts.md)
 - [In Node.js, a call that had committed to an attached file was `lost`](node-attached-file-outcome.md)
 - [Synchronous bodies on a cold room never stopped the generation](node-cold-synchronous-body.md)

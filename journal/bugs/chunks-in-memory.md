@@ -11,6 +11,6 @@ The throttle counts only the WAL.
 be larger than the whole bound. A fix has to keep chunks only in the tail, and read them back for folds, reads and copies. That was not tried.
 
 **Tried.** Beyond the bound, a node took chunks only for its largest unfinished batch. The tester's script passed, with 406 MiB instead of 585. It was not kept: it does not bound a single commit,
-and by reasoning one large [interrupted import](../bug-interrupted-import-keeps-space.md) would then block every other large commit for good, which is worse than the memory.
+and by reasoning one large [interrupted import](interrupted-import-keeps-space.md) would then block every other large commit for good, which is worse than the memory.
 
 **Test.** `the_chunks_of_a_large_commit_stay_within_the_memory_bound` is expected to fail.

@@ -25,7 +25,7 @@ Meanwhile merges are not paced, and checkpoints wait for them in proportion, whi
 
 The report suggested admitting a repair's copies by their later size. That would leave shards with two replicas on disks that can hold them.
 
-Attempts 4, 6 and 7 still let [merges make a node refuse commits](../bug-merges-refuse-commits.md).
+Attempts 4, 6 and 7 still let [merges make a node refuse commits](merges-refuse-commits.md).
 
 **Cost.** Above about 80% a node writes up to 16 times as much for compaction, and more near the reserve. Speed was not measured. A database that is larger than the free space still cannot be compacted.
 

@@ -11,7 +11,7 @@
 //!    checksum that its host wrote, and the list of those checksums against the replica's.
 //! 3. All chains that end with a layer of the same point give the same databases.
 //!
-//! `docs/formats.md` describes the objects.
+//! `docs/internals/formats.md` describes the objects.
 #![forbid(unsafe_code)]
 
 mod bucket;

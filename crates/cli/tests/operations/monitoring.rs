@@ -26,7 +26,7 @@ fn get_metric(host: &Host, series: &str) -> f64 {
 
 /// Asserts that the manual names each of `metrics`.
 fn assert_documented(metrics: &BTreeMap<String, f64>) {
-    let manual = include_str!("../../../../docs/operations.md");
+    let manual = include_str!("../../../../docs/monitoring.md");
     for series in metrics.keys() {
         let name = series.split('{').next().unwrap();
         let name = ["_bucket", "_sum", "_count"].iter().fold(name, |it, s| it.trim_end_matches(s));

@@ -1,6 +1,6 @@
 # A node's own merges made it refuse commits
 
-**Found by** the model tester of the `storage6` report, find 3. It came with the [earlier compaction](bug-superseded-pages-fill-the-disk.md) of a nearly full disk.
+**Found by** the model tester of the `storage6` report, find 3. It came with the [earlier compaction](superseded-pages-fill-the-disk.md) of a nearly full disk.
 
 **How it showed.** With 1.6 times the reserve free and another node down, 200 rooms of 1 MiB were unavailable for 10 s on a disk of 20 MB/s, and for 35 s at 5 MB/s.
 

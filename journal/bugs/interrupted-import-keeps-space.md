@@ -1,6 +1,6 @@
 # An interrupted import keeps its space
 
-**Found by** [the review of disk damage](disk-damage-review.md), and listed as K52. Its chunks stay on three disks and in memory until the name is opened or deleted, and `list` omits the name.
+**Found by** [the review of disk damage](../disk-damage-review.md), and listed as K52. Its chunks stay on three disks and in memory until the name is opened or deleted, and `list` omits the name.
 
 **Cause.** Only a later generation ends an unfinished batch, and nothing starts one.
 
