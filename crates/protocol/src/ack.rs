@@ -1,7 +1,7 @@
 //! Encodes and decodes `Reply::Ack` without the generic codec. Each commit has three, and moving that
 //! large enum through the decoder cost a host more than counting them.
 
-use crate::codec::encode_varint;
+use crate::codec::{encode_varint, take_array, take_varint};
 use crate::{Incarnations, Position, SLOT_COUNT};
 
 /// The variant index of `Reply::Ack`.
@@ -32,35 +32,17 @@ impl Ack {
     #[inline]
     pub fn decode_next(input: &mut &[u8]) -> Option<Self> {
         let remainder = &mut input.strip_prefix(&[TAG])?;
-        let nonce = take_fixed(remainder)?;
-        let head = Position { index: take_varint::<9>(remainder)?, hash: take_fixed(remainder)? };
-        let config_epoch = take_varint::<4>(remainder)? as u32;
+        let nonce = u64::from_le_bytes(take_array(remainder)?);
+        let head = Position {
+            index: take_varint(remainder)?,
+            hash: u64::from_le_bytes(take_array(remainder)?),
+        };
+        let config_epoch = take_varint(remainder)?.try_into().ok()?;
         let mut slots = [0; SLOT_COUNT];
         for incarnation in &mut slots {
-            *incarnation = take_varint::<4>(remainder)? as u32;
+            *incarnation = take_varint(remainder)?.try_into().ok()?;
         }
         *input = remainder;
         Some(Self { nonce, head, incarnations: Incarnations { config_epoch, slots } })
     }
-}
-
-#[inline]
-fn take_fixed(input: &mut &[u8]) -> Option<u64> {
-    let (bytes, remainder) = input.split_first_chunk()?;
-    *input = remainder;
-    Some(u64::from_le_bytes(*bytes))
-}
-
-/// Takes a varint of at most `MAX_BYTES`, which cannot overflow its type.
-#[inline]
-fn take_varint<const MAX_BYTES: usize>(input: &mut &[u8]) -> Option<u64> {
-    let mut value = 0;
-    for index in 0..MAX_BYTES {
-        let byte = *input.split_off_first()?;
-        value |= u64::from(byte & 0x7f) << (7 * index);
-        if byte < 0x80 {
-            return Some(value);
-        }
-    }
-    None
 }

@@ -47,6 +47,28 @@ pub fn decode_next<T: DeserializeOwned>(input: &mut &[u8]) -> Result<T, DecodeEr
     Ok(value)
 }
 
+/// As [`decode_next`] for a `u64`, in a fraction of the time.
+#[inline(always)]
+pub(crate) fn take_varint(input: &mut &[u8]) -> Option<u64> {
+    let mut value = 0;
+    for shift in (0..u64::BITS).step_by(7) {
+        let byte = *input.split_off_first()?;
+        value |= u64::from(byte & 0x7f) << shift;
+        if byte < 0x80 {
+            return (shift < 63 || byte <= 1).then_some(value);
+        }
+    }
+    None
+}
+
+/// Takes the bytes of an integer of fixed width.
+#[inline(always)]
+pub(crate) fn take_array<const LENGTH: usize>(input: &mut &[u8]) -> Option<[u8; LENGTH]> {
+    let (bytes, remainder) = input.split_first_chunk()?;
+    *input = remainder;
+    Some(*bytes)
+}
+
 /// Iterates over concatenated values, such as the messages of a frame. Ends after the first error.
 pub fn decode_all<T: DeserializeOwned>(
     mut input: &[u8],

@@ -12,7 +12,7 @@ use std::collections::HashMap;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::codec::{self, DecodeError};
+use crate::codec::{self, DecodeError, take_array, take_varint};
 use crate::{DatabaseId, Generation, PAGE_SIZE, Position, Record, RecordKind, Request, cpu_cache};
 
 /// These replace the variant index of a [`Request`].
@@ -71,7 +71,7 @@ impl BatchFields {
     }
 }
 
-#[derive(Serialize, Deserialize)]
+#[derive(Serialize)]
 struct Header {
     #[serde(with = "postcard::fixint::le")]
     nonce: u64,
@@ -82,6 +82,28 @@ struct Header {
     #[serde(with = "postcard::fixint::le")]
     hash_check: u16,
     patch_length: u32,
+}
+
+impl Header {
+    /// A node decodes each header twice, which is too often for the generic decoder.
+    #[inline(always)]
+    fn decode_next(input: &mut &[u8]) -> Option<Self> {
+        Some(Self {
+            nonce: u64::from_le_bytes(take_array(input)?),
+            config_epoch: take_varint(input)?.try_into().ok()?,
+            previous: Position {
+                index: take_varint(input)?,
+                hash: u64::from_le_bytes(take_array(input)?),
+            },
+            fields: BatchFields {
+                durable_lag: take_varint(input)?,
+                commit_sequence: take_varint(input)?,
+                rotated_file_size: take_varint(input)?,
+            },
+            hash_check: u16::from_le_bytes(take_array(input)?),
+            patch_length: take_varint(input)?.try_into().ok()?,
+        })
+    }
 }
 
 /// Appends the encoding of `request` to `output`, in the short form if it appends a batch or a chunk.
@@ -147,14 +169,15 @@ pub struct RequestDecoder {
 type ShortAppend<'a> = (RecordKind, Header, &'a [u8]);
 
 /// Decodes the message at the front of `input` and advances `input` past it, if it has the short form.
-#[inline]
+#[inline(always)]
 fn decode_short_append<'a>(input: &mut &'a [u8]) -> Result<Option<ShortAppend<'a>>, DecodeError> {
     let Some((&tag @ (BATCH_TAG | CHUNK_TAG), remainder)) = input.split_first() else {
         return Ok(None);
     };
     *input = remainder;
     let kind = if tag == BATCH_TAG { RecordKind::Batch } else { RecordKind::Chunk };
-    let header: Header = codec::decode_next(input)?;
+    let header = Header::decode_next(input);
+    let header = header.ok_or_else(|| DecodeError::new("a short append has an invalid header"))?;
     let patches = input.split_off(..header.patch_length as usize);
     let patches = patches.ok_or_else(|| DecodeError::new("a patch list exceeds its frame"))?;
     Ok(Some((kind, header, patches)))

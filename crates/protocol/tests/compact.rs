@@ -125,6 +125,28 @@ proptest! {
     })]
 
     #[test]
+    fn a_frame_of_short_forms_keeps_integers_of_any_width(
+        appends in prop::collection::vec((any::<[u64; 4]>(), any::<u32>(), 0..64_u32), 1..200),
+    ) {
+        let (mut decoder, mut frame, mut expected) = (RequestDecoder::default(), Vec::new(), Vec::new());
+        for (nonce, (integers, config_epoch, shift)) in (0..).zip(appends) {
+            let [index, durable_index, commit_sequence, file_size] = integers.map(|it| it >> shift);
+            let Request::Append { database, record, .. } = build_append(nonce) else { unreachable!() };
+            let previous = Position { index, hash: !index };
+            let record = Record::seal(record.generation, previous, record.kind, commit_sequence, file_size, record.patches);
+            let request = Request::Append { database, config_epoch, record, durable_index };
+            expected.push(decode(&mut decoder, codec::encode(&request)));
+            encode_compact(&request, &mut frame);
+        }
+        let frame = Bytes::from(frame);
+        let mut input = &frame[..];
+        for expected in expected {
+            prop_assert_eq!(decoder.decode_next(&frame, &mut input), expected);
+        }
+        prop_assert!(input.is_empty());
+    }
+
+    #[test]
     fn the_codec_of_acknowledgements_agrees_with_the_generic_one(
         (nonce, index, hash) in any::<(u64, u64, u64)>(),
         (config_epoch, slots) in any::<(u32, [u32; 4])>(),
@@ -144,7 +166,7 @@ proptest! {
                 let expected = codec::decode_next(&mut expected_input);
                 prop_assert_eq!(Ok(Reply::Ack { nonce, head, incarnations }), expected);
             }
-            None => prop_assert!(is_changed || shift < 4),
+            None => prop_assert!(is_changed),
         }
         prop_assert_eq!(input, expected_input);
     }
