@@ -10,6 +10,7 @@ use pagegate_replication::replica::ConnectionId;
 use tokio::runtime::Handle;
 use tokio::sync::oneshot;
 
+use super::workers::shorten_time_slice;
 use crate::PARTITION_COUNT;
 
 /// A runtime takes several descriptors, so a low limit on them also limits the threads.
@@ -38,7 +39,10 @@ impl CommitThreads {
             pool.runtimes.push(Arc::new(runtime.handle().clone()));
             pool.stop_senders.push(stop_sender);
             let builder = thread::Builder::new().name("store-commit".to_owned());
-            pool.threads.push(builder.spawn(move || drop(runtime.block_on(stop_receiver)))?);
+            pool.threads.push(builder.spawn(move || {
+                shorten_time_slice();
+                drop(runtime.block_on(stop_receiver));
+            })?);
         }
         Ok(pool)
     }

@@ -8,7 +8,7 @@ use pagegate_replication::replica::TICK_INTERVAL;
 use tokio::runtime::{Handle, RuntimeFlavor};
 
 use super::group_commit::write_groups;
-use super::workers::{Pool, run_jobs};
+use super::workers::{MONITOR_INTERVAL, Pool, PriorityMonitor, run_jobs, shorten_time_slice};
 use super::{PanicGuard, Server};
 use crate::{CommitLoop, Directory, JobContext, StorageError, StorageOptions};
 
@@ -57,7 +57,14 @@ pub(super) fn spawn_threads(
     reserve_bytes: u64,
 ) -> Vec<JoinHandle<()>> {
     let mut threads = vec![
-        spawn_thread(server, "store-wal", |server| write_groups(server, commit_loop)),
+        spawn_thread(server, "store-wal", |server| {
+            shorten_time_slice();
+            write_groups(server, commit_loop)
+        }),
+        spawn_thread(server, "store-priority", |server| {
+            monitor_priorities(server);
+            Ok(())
+        }),
         spawn_thread(server, "store-tick", move |server| run_ticks(server, reserve_bytes)),
     ];
     for pool in Pool::ALL {
@@ -74,10 +81,19 @@ pub(super) fn spawn_threads(
 
 /// Waits for the threads of a stopped server.
 pub(super) fn join_threads(server: &Server, threads: Vec<JoinHandle<()>>) {
-    server.wake_wal_thread();
+    threads.iter().for_each(|thread| thread.thread().unpark());
     server.jobs.stop_threads();
     // A panic has already been reported through `Server::fail`.
     threads.into_iter().for_each(|thread| drop(thread.join()));
+}
+
+/// It takes no lock that a starving thread could hold.
+fn monitor_priorities(server: &Server) {
+    let Some(mut monitor) = PriorityMonitor::new() else { return };
+    while !server.is_stopped() {
+        monitor.update_policy();
+        thread::park_timeout(MONITOR_INTERVAL);
+    }
 }
 
 fn run_ticks(server: &Server, reserve_bytes: u64) -> Result<(), StorageError> {

@@ -1,8 +1,10 @@
 //! The threads that run jobs.
 //!
-//! Checkpoints, the scrub and copies for peers run at a lower CPU priority, with a tenth of a commit
-//! thread's weight. A process cannot raise a thread's priority again, so work that has become urgent
-//! goes to other threads. A thread of low priority never takes the node's lock.
+//! Checkpoints, the scrub and copies for peers run at a lower [`priority`]. An unprivileged process cannot
+//! raise it again, so work that has become urgent goes to other threads.
+//! A thread of low priority never takes the node's lock.
+
+mod priority;
 
 use std::sync::Arc;
 use std::thread;
@@ -14,6 +16,9 @@ use pagegate_replication::replica::{ConnectionId, Pace};
 use tokio::runtime::Handle;
 use tokio::sync::oneshot;
 
+pub(super) use self::priority::{
+    MONITOR_INTERVAL, PriorityMonitor, lower_thread_priority, shorten_time_slice,
+};
 use super::Server;
 use super::replies::ReplyQueue;
 use super::transfers::{Slice, spawn_slice};
@@ -21,8 +26,6 @@ use crate::{Job, JobClass, JobContext, StorageError, Urgency};
 
 /// The queued jobs at which the node stops reading requests for pages.
 const MAX_QUEUED_JOBS: usize = 4096;
-/// What a thread of low priority adds to the process's nice value.
-const BACKGROUND_NICENESS: i32 = 10;
 /// The longest time for which a thread idles after a copy, so that it notices a change of urgency.
 const MAX_COPY_PAUSE: Duration = Duration::from_millis(250);
 
@@ -113,13 +116,6 @@ impl Server {
             return spawn_slice(self, job, info);
         }
         self.jobs.send(Pool::select(job.get_class(), *self.urgency.lock()), Some((job, None)));
-    }
-}
-
-/// On Linux this affects only the calling thread. I/O schedulers with priorities follow it too.
-pub(super) fn lower_thread_priority() {
-    if let Err(error) = rustix::process::nice(BACKGROUND_NICENESS) {
-        tracing::warn!(%error, "cannot lower the priority of a background thread");
     }
 }
 
