@@ -156,10 +156,12 @@ impl Server {
         }
         let url = self.archive.get_options()?.url.clone();
         let open = move || Archive::open_for_writing(&url, cluster_id).map_err(|it| it.to_string());
-        let result = tokio::time::timeout(CALL_TIMEOUT, self.archive.general.spawn_blocking(open));
+        // A thread that this one started would inherit its low priority.
+        let task = async { tokio::task::spawn_blocking(open).await.map_err(|it| it.to_string()) };
+        let result = tokio::time::timeout(CALL_TIMEOUT, run_on(&self.archive.general, task));
         let describe = |_| format!("the archive did not open within {CALL_TIMEOUT:?}");
         let result = result.await.map_err(describe)?;
-        let archive = result.map_err(|error| error.to_string())??;
+        let archive = result??;
         self.archive.archives.lock().insert(cluster_id, archive.clone());
         Ok(archive)
     }
