@@ -91,6 +91,15 @@ export class Barriers {
     this.outputs.recordFailure(index, stop ?? this.owner.requestStop(code, reason, error));
   }
 
+  /** Once `closing` has resolved, rejects if a call made so far would fail a barrier. */
+  async checkCalls(closing: Promise<void>): Promise<void> {
+    const { callCount } = this.owner;
+    const runEnd = new Promise<void>((handleRunEnd) => addRunListener({ handleRunEnd }));
+    await Promise.all([closing, runEnd]);
+    const error = this.outputs.findFailure(callCount);
+    if (error) throw error;
+  }
+
   #listenToRunEnd(): void {
     if (this.#isRunListener) return;
     addRunListener(this);
@@ -99,7 +108,7 @@ export class Barriers {
 
   runHooks(): void {
     const { owner } = this;
-    if (this.hooks.size === 0 || owner.endError || hookOwners.includes(owner)) return;
+    if (this.hooks.size === 0 || hookOwners.includes(owner)) return;
     hookOwners.push(owner);
     try {
       for (const hook of [...this.hooks])
@@ -113,7 +122,7 @@ export class Barriers {
   }
 
   handleRunEnd(): void {
-    if (this.outputs.hasOpenBarrier) this.runHooks();
+    if (this.outputs.hasOpenBarrier && !this.owner.endError) this.runHooks();
     this.outputs.sealBarriers(this.owner.callCount);
     this.#isRunListener = false;
     // A hook's calls belong to the next run, so their failures stay undecided.

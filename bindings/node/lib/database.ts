@@ -203,16 +203,18 @@ export class Database extends EventEmitter<{ stop: [error: StoppedError] }> {
     this.#idleCloser.restart(idleTimeoutMs);
   }
 
-  /** @internal Closes the database for a drain, which later calls `endDrain`. */
-  beginDrain(): Promise<void> {
+  /** @internal Closes the database for a drain, which later passes `callCount` to `endDrain`. */
+  beginDrain(): { closing: Promise<void>; callCount: number } {
     this.#drainCount++;
-    return (this.#closing ??= this.#flushAndClose());
+    const closing = (this.#closing ??= this.#flushAndClose());
+    return { closing, callCount: this.#session.callCount };
   }
 
-  /** @internal Returns whether a call that was made so far is queued, unflushed or lost. */
-  endDrain(): boolean {
+  /** @internal Returns whether a call before the drain is queued, unflushed, lost or refused. */
+  endDrain(callCount: number): boolean {
     const session = this.#session;
     this.#drainCount--;
+    if (session.barriers.outputs.findFailure(callCount)) return true;
     const flushed = session.stopError ? session.flushed : session.native.getFlushed();
     return session.hasRunningCalls || session.hasLostCall || flushed < session.committed;
   }
@@ -458,13 +460,17 @@ export class Database extends EventEmitter<{ stop: [error: StoppedError] }> {
 
   /**
    * Finishes the calls made so far, waits until every commit is durable and every message has left,
-   * and stops the generation. Rejects with `StoppedError` if it stopped for another reason.
+   * and stops the generation. Rejects with `StoppedError` if it stopped for another reason, or if an
+   * earlier close, such as that of an idle room, has refused a required or discarded call.
    */
   close(): Promise<void> {
     checkArgumentCount("close()", arguments.length, 0);
-    if (this.#session.invokedBody) throw createNestingError("close()");
+    const { barriers, invokedBody, isIdleClose } = this.#session;
+    if (invokedBody) throw createNestingError("close()");
+    // Memory may have changed since the idle close ran the hooks. Their calls then fail this close.
+    if (isIdleClose && !this.#isCloseRequested) barriers.runHooks();
     this.#isCloseRequested = true;
-    return (this.#closing ??= this.#flushAndClose());
+    return barriers.checkCalls((this.#closing ??= this.#flushAndClose()));
   }
 
   async #flushAndClose(): Promise<void> {

@@ -392,8 +392,9 @@ export class Host extends EventEmitter<{ slowCall: [call: SlowCall] }> {
     this.#native.revokeCalls();
     const revocations = Promise.allSettled(this.#revocableCalls);
     for (const name of this.#prefetches.keys()) this.#closePrefetches(name);
+    const drains = databases.map((database) => ({ database, ...database.beginDrain() }));
     await waitForSettlement(
-      databases.map((database) => database.beginDrain()),
+      drains.map(({ closing }) => closing),
       timeoutMs,
     );
     await revocations;
@@ -402,7 +403,8 @@ export class Host extends EventEmitter<{ slowCall: [call: SlowCall] }> {
     this.#finishedDrainCount++;
     const names = new Set(this.#unnoticedLossNames);
     this.#unnoticedLossNames.clear();
-    for (const database of databases) if (database.endDrain()) names.add(database.name);
+    for (const { database, callCount } of drains)
+      if (database.endDrain(callCount)) names.add(database.name);
     return [...names].sort();
   }
 

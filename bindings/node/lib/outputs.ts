@@ -105,6 +105,11 @@ export class OutputQueue {
     if (index < (this.#failure?.index ?? Infinity)) this.#failure = { index, error };
   }
 
+  /** Returns the error of a barrier that covers the calls below `endIndex`, if it fails. */
+  findFailure(endIndex: number): StoppedError | undefined {
+    return this.#failure && this.#failure.index < endIndex ? this.#failure.error : undefined;
+  }
+
   /** The calls below `resolvedCount` are durable or have failed, and their failures are recorded. */
   releaseOutputs(resolvedCount: number): void {
     for (;;) {
@@ -116,8 +121,8 @@ export class OutputQueue {
       }
       if (!barrier || (!this.error && barrier.coverage.endIndex > resolvedCount)) return;
       this.#barriers.shift();
-      if (this.#failure && barrier.coverage.endIndex > this.#failure.index)
-        this.closeGates(this.#failure.error);
+      const error = this.findFailure(barrier.coverage.endIndex);
+      if (error) this.closeGates(error);
       if (this.error) barrier.output.fail?.(this.error);
       else barrier.output.release();
     }

@@ -377,7 +377,7 @@ export class Session implements CallOwner, BarrierOwner {
 
   /** Refuses further calls. Resolves once the earlier calls and barriers have their results. */
   finishCalls(): Promise<unknown> {
-    this.barriers.runHooks();
+    if (!this.endError) this.barriers.runHooks();
     const promise = new Promise((resolve) => {
       this.barriers.addBarrier({ release: () => resolve(undefined), fail: resolve });
     });

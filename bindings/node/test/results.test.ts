@@ -303,6 +303,22 @@ test("drain lists a database that lost a commit unnoticed", async () => {
   assert.deepEqual([await drainedHost.drain(0), await drainedHost.drain(0)], [["drain/lost"], []]);
 });
 
+test("drain lists a database that refused an earlier discarded call, and ignores a later one", async () => {
+  for (const ending of ["fence", "close"]) {
+    for (const isEarlier of [true, false]) {
+      const owner = await cluster.connectHost();
+      const db = await createDatabase(owner, `drain/refused/${ending}/${isEarlier}`);
+      db.on("stop", () => undefined);
+      if (ending === "fence") fenceWithoutEvent(owner, db.name);
+      else void db.close();
+      if (isEarlier) void appendRow(db, 1);
+      const names = owner.drain(60_000);
+      void appendRow(db, 2);
+      assert.deepEqual(await names, isEarlier ? [db.name] : [], ending);
+    }
+  }
+});
+
 test("an open waits for the queued calls of a database that is closing", async () => {
   const db = await createDatabase(host, "reopen");
   const call = db.transaction(async (tx) => {

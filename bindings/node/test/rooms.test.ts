@@ -86,6 +86,49 @@ test("a room closes once it has no acquire, call or gate, and saves its memory f
   await next.close();
 });
 
+test("close() fails behind a discarded call that an earlier close has refused", async () => {
+  const beginCloses: ((room: Database) => unknown)[] = [
+    waitForStop,
+    (room) => void room.close(),
+    () => void host.drain(30_000),
+    (room) => {
+      void host.acquire(room.name, { epoch: 1 }).then((next) => next.close());
+      // The event of the stop cannot arrive during this loop.
+      return Promise.resolve().then(() => {
+        while ((room as unknown as { isOpen: boolean }).isOpen);
+      });
+    },
+  ];
+  for (const [index, beginClose] of beginCloses.entries()) {
+    for (const isDiscarded of [false, true]) {
+      const name = `refused/${index}/${isDiscarded}`;
+      const room = await host.acquire(name, { ...OPTIONS, idleTimeoutMs: 200 });
+      await beginClose(room.on("stop", String));
+      const call = room.batch([[INSERT, 3]]);
+      const closing = room.close();
+      if (isDiscarded) await assert.rejects(closing, { code: "STOPPED_CLOSED" }, name);
+      else await Promise.all([closing, assert.rejects(call, { code: "STOPPED_CLOSED" })]);
+      await sleep(10);
+    }
+  }
+});
+
+test("close() fails if a hook has a change that the idle close has not saved", async () => {
+  for (const lateValues of [[], [4]]) {
+    const name = `late-change/${lateValues.length}`;
+    const room = await host.acquire(name, { ...OPTIONS, idleTimeoutMs: 20 });
+    const unsavedValues = [3];
+    room.on("stop", String).beforeFlush(() => {
+      for (const n of unsavedValues.splice(0)) void room.batch([[INSERT, n]]);
+    });
+    await waitForStop(room);
+    unsavedValues.push(...lateValues);
+    if (lateValues.length === 0) await room.close();
+    else await assert.rejects(room.close(), { code: "STOPPED_CLOSED" });
+    assert.deepEqual(await readLog(await host.acquire(name)), [1, 2, 3]);
+  }
+});
+
 test("requests that race with idle closes lose nothing", async () => {
   const generations = new Set<string>();
   const runClient = async (client: number) => {
