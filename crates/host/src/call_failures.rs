@@ -28,6 +28,9 @@ struct State {
     discarded_index: Option<u64>,
     /// The number of existing barriers, by the start of their range.
     barrier_counts: BTreeMap<u64, usize>,
+    /// The unobserved calls that followed the start of a close. They have no index, because they fail
+    /// only a later close.
+    rejection_count: u64,
 }
 
 impl CallFailures {
@@ -42,6 +45,18 @@ impl CallFailures {
 
     pub fn mark_observed(&self, index: u64) {
         self.0.lock().causes.remove(&index);
+    }
+
+    pub fn record_rejection(&self) {
+        self.0.lock().rejection_count += 1;
+    }
+
+    pub fn mark_rejection_observed(&self) {
+        self.0.lock().rejection_count -= 1;
+    }
+
+    pub fn has_unobserved_rejection(&self) -> bool {
+        self.0.lock().rejection_count > 0
     }
 
     /// Records that failure `index` can no longer be observed. Returns its cause, unless a barrier

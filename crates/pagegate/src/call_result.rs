@@ -88,8 +88,9 @@ impl<T, E> CallResult<T, E> {
                 gated.guard_rollback(generation, sql_error);
                 gated.failure.take()
             }
-            // The call follows the close, so it is no part of its result. Later barriers fail too.
-            Err(Error::Stopped(StopReason::Closed)) => None,
+            Err(Error::Stopped(StopReason::Closed)) => {
+                Some(FailureGuard::from_rejection(generation))
+            }
             Err(error) => Some(FailureGuard::new(generation, error.to_string())),
         };
     }

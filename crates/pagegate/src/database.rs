@@ -209,7 +209,19 @@ impl Database {
     /// [`Error::Stopped`] if a commit or the end of the generation does not become durable, and
     /// [`Error::DiscardedCall`].
     pub async fn close(self) -> Result<(), Error> {
-        self.queue.generation.close().await
+        self.close_generation().await
+    }
+
+    /// Another close may have begun, and have rejected calls that precede this one.
+    pub(crate) async fn close_generation(&self) -> Result<(), Error> {
+        let generation = &self.queue.generation;
+        let failures = generation.get_call_failures();
+        let has_rejection = failures.is_some_and(|failures| failures.has_unobserved_rejection());
+        generation.close().await?;
+        match has_rejection {
+            true => Err(Error::DiscardedCall("the database had been closed before it".into())),
+            false => Ok(()),
+        }
     }
 }
 

@@ -28,20 +28,32 @@ impl<T> Value<T> {
 /// A call's failure, which fails barriers and the close until a caller has observed it.
 pub(crate) struct FailureGuard {
     generation: Arc<LocalGeneration>,
-    index: u64,
+    /// `None` for a call that followed the start of a close.
+    index: Option<u64>,
     is_delivered: AtomicBool,
 }
 
 impl FailureGuard {
     #[cold]
     pub fn new(generation: &Arc<LocalGeneration>, cause: String) -> Box<Self> {
-        let index = generation.get_call_failures().map_or(0, |failures| failures.record(cause));
+        let index = generation.get_call_failures().map(|failures| failures.record(cause));
         Box::new(Self { generation: generation.clone(), index, is_delivered: false.into() })
     }
 
+    /// Guards a call that followed the start of a close, and so fails only a later close.
+    #[cold]
+    pub fn from_rejection(generation: &Arc<LocalGeneration>) -> Box<Self> {
+        generation.get_call_failures().inspect(|failures| failures.record_rejection());
+        Box::new(Self { generation: generation.clone(), index: None, is_delivered: false.into() })
+    }
+
     pub fn mark_delivered(&self) {
-        self.is_delivered.store(true, Relaxed);
-        self.generation.get_call_failures().inspect(|it| it.mark_observed(self.index));
+        let was_delivered = self.is_delivered.swap(true, Relaxed);
+        match (self.generation.get_call_failures(), self.index) {
+            (Some(failures), Some(index)) => failures.mark_observed(index),
+            (Some(failures), None) if !was_delivered => failures.mark_rejection_observed(),
+            _ => {}
+        }
     }
 }
 
@@ -49,7 +61,7 @@ impl Drop for FailureGuard {
     fn drop(&mut self) {
         let failures =
             self.generation.get_call_failures().filter(|_| !*self.is_delivered.get_mut());
-        if let Some(cause) = failures.and_then(|failures| failures.mark_discarded(self.index)) {
+        if let Some(cause) = failures.and_then(|failures| failures.mark_discarded(self.index?)) {
             let name = self.generation.get_name().clone();
             pagegate_host::defer_log(move || {
                 let database = name.as_str();

@@ -38,7 +38,7 @@ struct OpenRoom {
 impl Room {
     /// As [`Database::close`], for all handles of this generation.
     pub async fn close(self) -> Result<(), Error> {
-        self.queue.generation.close().await
+        self.close_generation().await
     }
 }
 

@@ -60,6 +60,31 @@ async fn loss_undoes_exactly_the_commits_since_the_pause() {
 }
 
 #[tokio::test]
+async fn close_fails_behind_an_unobserved_call_that_an_earlier_close_has_rejected() {
+    for cause in ["epoch", "other handle", "drain"] {
+        for is_observed in [false, true] {
+            let host = Host::create_in_memory();
+            let settings = |epoch| OpenOptions::new().create().epoch(epoch).migrations(&MIGRATIONS);
+            let room = host.acquire("room", settings(1)).await.unwrap();
+            match cause {
+                "epoch" => drop(host.acquire("room", settings(2)).await.unwrap()),
+                "other handle" => room.clone().close().await.unwrap(),
+                _ => assert_eq!(host.drain(Duration::from_secs(60)).await, []),
+            }
+            let call = insert_number(&room, 1, 0);
+            if is_observed {
+                assert!(matches!(call.await, Err(Error::Stopped(StopReason::Closed))));
+                room.close().await.unwrap();
+            } else {
+                drop(call);
+                let result = room.close().await;
+                assert!(matches!(result, Err(Error::DiscardedCall(_))), "{cause}: {result:?}");
+            }
+        }
+    }
+}
+
+#[tokio::test]
 async fn open_during_a_pause_fences_the_held_commits() {
     let host = Host::create_in_memory();
     let old = open_log(&host, "room").await;
