@@ -15,7 +15,7 @@ use crate::error::SqlError;
 use crate::generation::OpenGeneration;
 use crate::handle::{BusyHandler, ConnectionHandle};
 use crate::process::run_blocking;
-use crate::registry::{self, ClusterId};
+use crate::registry::{self, ClusterId, Successor};
 use crate::target::Target;
 use crate::token::{ReadGuard, TokenFormatter};
 use crate::transaction::Transaction;
@@ -48,6 +48,8 @@ pub struct Binding {
     pub transaction: Transaction,
     pub read_guard: ReadGuard,
     pub token_formatter: TokenFormatter,
+    /// Set while `generation` is a read-only copy.
+    successor: Option<Successor>,
     file: SharedFile,
     connection: ConnectionHandle,
 }
@@ -77,7 +79,7 @@ impl ConnectionFile {
         let FileState::Unbound(target) = &self.state else { panic!("a file is opened twice") };
         let target = target.as_ref().map_err(SqlError::clone)?;
         let convert = |error| SqlError::from_error(&error, &target.name, ffi::SQLITE_CANTOPEN);
-        let (authority_id, generation) =
+        let (authority_id, (generation, successor)) =
             run_blocking(|| registry::open_generation(target)).map_err(convert)?;
         let mut file = generation.database.open_file();
         let header = run_blocking(|| file.read_header()).map_err(convert)?;
@@ -90,6 +92,7 @@ impl ConnectionFile {
             transaction,
             read_guard,
             token_formatter,
+            successor,
             file,
             connection,
         })
@@ -135,8 +138,30 @@ impl Binding {
         self.file.is_locked()
     }
 
+    /// Returns the generation that this process has started since it opened this read-only copy.
+    pub fn find_successor(&self) -> Option<&OpenGeneration> {
+        self.successor.as_ref()?.get_generation()
+    }
+
+    /// Replaces a read-only copy with its successor, so that it never lags this process's commits.
+    fn join_successor(&mut self) -> Result<(), Error> {
+        let Some(successor) = self.find_successor().cloned() else { return Ok(()) };
+        self.successor = None;
+        let ticket = successor.database.get_last_ticket();
+        if ticket.timeline != self.generation.database.get_last_ticket().timeline {
+            // SQLite would keep the schema of the deleted or replaced database.
+            return run_blocking(|| self.generation.database.close());
+        }
+        self.file = successor.database.open_file();
+        (self.generation, self.token_formatter) = (successor, TokenFormatter::new(ticket));
+        Ok(())
+    }
+
     fn lock(&mut self, level: c_int, busy_handler: Option<BusyHandler>) -> Result<c_int, Error> {
         let convert = |is_acquired| if is_acquired { SQLITE_OK } else { ffi::SQLITE_BUSY };
+        if !self.is_locked() {
+            self.join_successor()?;
+        }
         if level != ffi::SQLITE_LOCK_RESERVED {
             return self.file.lock(level).map(convert);
         }

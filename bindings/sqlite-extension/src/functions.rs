@@ -278,7 +278,7 @@ fn issue_ticket(call: &mut Call<'_>) -> Result<Value, SqlError> {
 
 fn issue_flush_ticket(call: &mut Call<'_>) -> Result<Value, SqlError> {
     let binding = call.get_binding()?;
-    let ticket = binding.generation.issue_flush_ticket()?;
+    let ticket = binding.find_successor().unwrap_or(&binding.generation).issue_flush_ticket()?;
     if binding.transaction.is_writing() {
         return Err(build_error(
             "pagegate_flush() cannot cover an open write transaction; commit it, or close the \

@@ -5,12 +5,13 @@
 //!    changes nothing, so a new connection after a lost write always meets the stopped generation.
 //! 2. The slot of a name that has lost a commit is never freed.
 //! 3. Once a call with an epoch has succeeded, the database's epoch in the store is that epoch.
+//! 4. A slot's read-only copies learn of its next generation before any connection can write to it.
 //!
 //! Lock order: `Slot::state`, then any one other lock.
 
 use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock, Weak};
 use std::time::Instant;
 
 use pagegate::binding::{SharedDatabase, load_authority_id, load_config};
@@ -51,11 +52,37 @@ struct SlotState {
     keys: Vec<Option<Timeline>>,
     /// When and why the store was last unavailable to an open.
     last_failure: Option<(Instant, String)>,
+    /// Shared with the read-only copies that were opened while the slot had no generation.
+    successor: Weak<OnceLock<OpenGeneration>>,
 }
+
+/// Gives a read-only copy the generation that this process starts later.
+pub struct Successor {
+    generation: Arc<OnceLock<OpenGeneration>>,
+    /// Dropped last, when the slot may have become unused.
+    _cleanup: SlotCleanup,
+}
+
+impl Successor {
+    pub fn get_generation(&self) -> Option<&OpenGeneration> {
+        self.generation.get()
+    }
+}
+
+struct SlotCleanup(DatabaseName);
+
+impl Drop for SlotCleanup {
+    fn drop(&mut self) {
+        remove_unused_slots(&self.0);
+    }
+}
+
+/// The generation of a new connection, and its successor if it is a read-only copy.
+type OpenResult = (OpenGeneration, Option<Successor>);
 
 /// Returns the running generation of `target`, and opens one if the name has none. A read-only
 /// connection then gets a copy of its own instead.
-pub fn open_generation(target: &Target) -> Result<(ClusterId, OpenGeneration), Error> {
+pub fn open_generation(target: &Target) -> Result<(ClusterId, OpenResult), Error> {
     process::install_handlers();
     let config = load_config(&target.cluster_path)?;
     let authority_id = load_authority_id(&config)?;
@@ -89,15 +116,17 @@ fn find_or_create_slot(authority_id: ClusterId, name: &DatabaseName) -> Arc<Slot
     slot
 }
 
-/// Frees the slots of `name` that have neither a generation nor a loss, and that no thread is using.
+/// Frees the slots of `name` that have no generation, copy or loss, and that no thread is using.
 pub fn remove_unused_slots(name: &DatabaseName) {
     let mut all_slots = SLOTS.lock();
     let Some(slots) = all_slots.get_mut(name) else { return };
     // A slot is cloned only under the lock.
     slots.retain_mut(|slot| {
-        Arc::get_mut(slot)
-            .map(|slot| slot.state.get_mut())
-            .is_none_or(|state| state.current.is_some() || state.lossy_generation.is_some())
+        Arc::get_mut(slot).map(|slot| slot.state.get_mut()).is_none_or(|state| {
+            state.current.is_some()
+                || state.lossy_generation.is_some()
+                || state.successor.strong_count() > 0
+        })
     });
     if slots.is_empty() {
         all_slots.remove(name);
@@ -148,6 +177,9 @@ impl SlotState {
         self.keys.dedup();
         GENERATIONS.write().extend(self.keys.iter().map(|key| (*key, database.clone())));
         let generation = OpenGeneration { database, lossy_generation: self.lossy_generation };
+        if let Some(successor) = std::mem::take(&mut self.successor).upgrade() {
+            successor.get_or_init(|| generation.clone());
+        }
         self.current.insert((generation, host)).0.clone()
     }
 
@@ -197,24 +229,27 @@ impl SlotState {
 }
 
 impl Slot {
-    fn open(&self, target: &Target, config: HostConfig) -> Result<OpenGeneration, Error> {
+    fn open(&self, target: &Target, config: HostConfig) -> Result<OpenResult, Error> {
         let (start_time, mut state) = (Instant::now(), self.state.lock());
         if let Some((generation, _)) = state.current.clone() {
             generation.database.check_running()?;
             state.raise_epoch(&generation.database, target.options.epoch, start_time)?;
         }
         if let Some((generation, _)) = &state.current {
-            return Ok(generation.clone());
+            return Ok((generation.clone(), None));
         }
         let key = (self.authority_id.clone(), resolve_path(&target.cluster_path));
         let host = find_or_start_host(key, config)?;
         if target.is_read_only {
+            let generation = state.successor.upgrade().unwrap_or_default();
+            state.successor = Arc::downgrade(&generation);
             drop(state);
+            let successor = Successor { generation, _cleanup: SlotCleanup(target.name.clone()) };
             let database = SharedDatabase::open_read_only(&host, target.name.clone())?;
-            return Ok(OpenGeneration { database, lossy_generation: None });
+            return Ok((OpenGeneration { database, lossy_generation: None }, Some(successor)));
         }
         let database = state.open_database(&host, &target.name, target.options, start_time)?;
-        Ok(state.install_generation(database, host))
+        Ok((state.install_generation(database, host), None))
     }
 
     /// Replaces a generation that has stopped or has a lower epoch, and returns whether it did. After
