@@ -220,6 +220,32 @@ testBothPaths("a failed savepoint undoes only its own statements and outputs", a
   );
 });
 
+testBothPaths("a savepoint in a callback withdraws only its own messages", async (db) => {
+  const runDirectly = (action: () => Promise<unknown>) => action();
+  const runDeferred: typeof runDirectly = (action) =>
+    new Promise((resolve, reject) => setImmediate(() => void action().then(resolve, reject)));
+  const socket = new RecordingSocket();
+  const gate = db.gate(socket);
+  for (const runSavepoint of [runDirectly, runDeferred]) {
+    for (const runStatement of [runDirectly, runDeferred]) {
+      const insertAndThrow = async (inner: Transaction) => {
+        await runStatement(() => inner.run(INSERT, 1).then(() => inner.send(gate, "saved")));
+        throw new Error("refused");
+      };
+      const call = db.transaction(async (tx) => {
+        tx.send(gate, "before");
+        await runSavepoint(async () => {
+          tx.send(gate, String((await tx.trySavepoint(insertAndThrow)).error?.message));
+        });
+        tx.send(gate, "after");
+      });
+      await call.durable();
+      assert.deepEqual(socket.messages.splice(0), ["before", "refused", "after"]);
+    }
+  }
+  assert.deepEqual([await readLog(db), socket.closeCode], [[], undefined]);
+});
+
 testBothPaths("a branch of a failed savepoint cannot write after its rollback", async (db) => {
   const waits = [Promise.resolve.bind(Promise), waitForImmediate] as (() => Promise<unknown>)[];
   let count = 0;
@@ -282,7 +308,13 @@ testBothPaths("trySavepoint cannot contain a rollback of the whole transaction",
 
 testBothPaths("a body cannot run SQL savepoints, which would not withdraw messages", async (db) => {
   const expected = { code: "USAGE", message: /trySavepoint/ };
-  const texts = ["SAVEPOINT pagegate_1", "release pagegate_1", "ROLLBACK TO pagegate_1"];
+  const texts = [
+    "SAVEPOINT pagegate_1",
+    "savepoint[b]",
+    "release pagegate_1",
+    "ROLLBACK TO pagegate_1",
+    "ROLLBACK TRANSACTION TO SAVEPOINT /* ; */ `pagegate_1`",
+  ];
   for (const text of texts) {
     for (const prefix of ["", ";; -- a\n/* b */", " \v", "\ufeff"]) {
       const actions: Action[] = [
