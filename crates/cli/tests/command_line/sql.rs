@@ -199,6 +199,27 @@ async fn interactive_shell_discards_the_rows_of_a_refused_commit() {
     assert_eq!(shell.read_line().await, "committed");
 }
 
+/// The statements that were pasted behind it would each commit alone.
+#[tokio::test]
+async fn begin_that_cannot_take_ownership_ends_an_interactive_shell() {
+    let cluster = TestCluster::start().await;
+    cluster.run_sql("room", "CREATE TABLE t(x);").await;
+    let path = cluster.get_config_path().with_file_name("short-timeout.toml");
+    let config = fs::read_to_string(cluster.get_config_path()).unwrap();
+    fs::write(&path, format!("{config}\n[host]\nopen_timeout = '3s'\n")).unwrap();
+    let mut command = cluster.build_command(&["sql", "room"]).with_cluster(&path);
+    let mut terminal = command.attach_terminal();
+    let mut shell = command.spawn();
+    writeln!(terminal, "SELECT missing; SELECT 'open';").unwrap();
+    assert_eq!(shell.read_line().await, "open");
+
+    cluster.inject_fault(None, Fault::Stall(UNTIL_CLEARED)).await;
+    writeln!(terminal, "BEGIN; SELECT 'outside of a transaction'; ROLLBACK;\n.quit").unwrap();
+    let completion = shell.wait_for_exit().await;
+    completion.assert_failure("cannot begin the transaction: cannot open");
+    assert_eq!(completion.stdout, "");
+}
+
 #[tokio::test]
 async fn takeover_ends_a_shell_whose_input_is_idle() {
     let cluster = TestCluster::start().await;

@@ -12,7 +12,7 @@ use tokio::runtime::Handle;
 
 use super::printer::{Output, OutputSender};
 use super::rows::{execute_sql, is_in_write_transaction};
-use super::session::Session;
+use super::session::{BeginError, Session};
 use super::splitter::{Splitter, Statement};
 use crate::commands::output::format_error;
 
@@ -102,7 +102,7 @@ impl Executor {
             };
             match result {
                 Ok(()) => {}
-                Err(error) if self.is_interactive => {
+                Err(error) if self.is_interactive && !error.is::<BeginError>() => {
                     self.print_interactive(&format!("error: {}\n", format_error(&error)))?;
                 }
                 Err(error) => bail!("line {line_number}: {}", format_error(&error)),

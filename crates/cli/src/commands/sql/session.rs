@@ -1,5 +1,6 @@
 //! The shell's database. Queries read a copy, and the first write or `BEGIN` takes ownership.
 
+use std::fmt;
 use std::path::PathBuf;
 
 use anyhow::{Context, Result, ensure};
@@ -15,6 +16,17 @@ const TRANSACTION_KEYWORDS: [&str; 2] = ["BEGIN", "SAVEPOINT"];
 const WRITE_KEYWORDS: [&str; 6] = ["INSERT", "REPLACE", "UPDATE", "DELETE", "DROP", "ALTER"];
 /// These leave nothing on their connection, unless they write.
 const QUERY_KEYWORDS: [&str; 4] = ["SELECT", "WITH", "VALUES", "EXPLAIN"];
+
+/// It ends even an interactive shell. SQLite's `BEGIN` never fails in this way, and the statements
+/// behind it would each commit alone.
+#[derive(Debug)]
+pub struct BeginError;
+
+impl fmt::Display for BeginError {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.write_str("cannot begin the transaction")
+    }
+}
 
 enum State {
     Unopened,
@@ -104,17 +116,20 @@ impl Session {
 
     /// Begins the call of `sql`, which is one statement outside of a transaction.
     pub async fn begin_call(&mut self, sql: &[u8]) -> Result<Lease> {
-        let needs_owner = match self.state {
-            State::Final(_) => false,
-            State::Unopened if starts_with_keyword(sql, &WRITE_KEYWORDS) => true,
-            _ => starts_with_keyword(sql, &TRANSACTION_KEYWORDS),
-        };
-        if needs_owner {
-            self.take_ownership(false).await?;
-        } else if matches!(self.state, State::Unopened) {
-            let result = self.host.open_read_only_with(self.name.as_str(), &self.setup).await;
-            self.state =
-                State::Reading { database: self.watch_database(result)?, may_have_state: false };
+        match self.state {
+            State::Final(_) => {}
+            _ if starts_with_keyword(sql, &TRANSACTION_KEYWORDS) => {
+                self.take_ownership(false).await.context(BeginError)?;
+            }
+            State::Unopened if starts_with_keyword(sql, &WRITE_KEYWORDS) => {
+                self.take_ownership(false).await?;
+            }
+            State::Unopened => {
+                let result = self.host.open_read_only_with(self.name.as_str(), &self.setup).await;
+                let database = self.watch_database(result)?;
+                self.state = State::Reading { database, may_have_state: false };
+            }
+            State::Reading { .. } => {}
         }
         if let State::Reading { database, may_have_state } = &mut self.state {
             let mut lease = begin_lease(database).await?;
