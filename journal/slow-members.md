@@ -20,7 +20,7 @@ hosts' records. So **the slower it was, the less it reported**. With 3% of a cor
 | A peer compares the member's head with its own durable index | Rejected. The threshold would depend on each room's commit rate. |
 | **A peer reports a member that answers a comparison 0.5 s later than the other member** | Chosen, beside the member's own reports. The reporter's own slowness and the network's latency cancel out. Two reporters are needed, since one link may be at fault. |
 
-A member also reports its lag after 0.5 s instead of 1 s. If it falls behind again before it has got shards back, its relief continues at once, instead of after another
+The member's own report after 0.5 s instead of 1 s was tried and undone: a lagging log waits 1 s for its host before it copies, so `status` would report every abandoned tail. If a member falls behind again before it has got shards back, its relief continues at once, instead of after another
 `failure_timeout`; that is the case of the merged copies. After a step back it has 5 s. In the planner's model, a node that can carry 20 of 32 shards is overloaded for 75 s of four hours instead of 267.
 
 The longest ticket after the zone's loss, simulated with 128 shards. The member runs for this many milliseconds of each 200:

@@ -41,8 +41,6 @@ const MAX_BUFFERED_RECORDS: usize = 1024;
 const INITIAL_COPY_BYTES: u64 = 16 << 10;
 /// The least time for which a log that lags behind a peer waits for each of the host's records.
 const LAG_GRACE_PERIOD: Duration = Duration::from_secs(1);
-/// A log that has not reached a peer's head after this time is reported as lagging.
-const LAG_REPORT_DELAY: Duration = Duration::from_millis(500);
 
 /// What the next copy of a log waits for.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -92,7 +90,7 @@ pub(super) struct CatchUp {
     pub is_awaited: bool,
     /// Whether the log was empty at a request, so that all its copies together are a full one.
     pub was_empty: bool,
-    /// Whether only a comparison found the lag, less than `LAG_REPORT_DELAY` ago.
+    /// Whether only a comparison found the lag, less than `LAG_GRACE_PERIOD` ago.
     pub is_unconfirmed: bool,
     /// If only comparisons found the lag, the time since which the host's next record is awaited.
     /// A copy of records that are queued on a slow link would slow that link further.
@@ -166,9 +164,10 @@ impl Databases {
 }
 
 impl Copies {
-    /// Records that a record of the host has reached a lagging log.
-    pub fn record_append(&mut self, catch_up: &mut CatchUp, now: Duration) {
-        if let Some(time) = &mut catch_up.awaited_since {
+    /// Records that a host's record of `rank` has reached a lagging log. One beyond the target, as
+    /// that of the next owner, was not in flight and shows no delay.
+    pub fn record_append(&mut self, catch_up: &mut CatchUp, rank: Rank, now: Duration) {
+        if let Some(time) = catch_up.awaited_since.as_mut().filter(|_| rank <= catch_up.target) {
             self.append_delay.add_sample(now.saturating_sub(std::mem::replace(time, now)));
         }
     }
@@ -223,7 +222,7 @@ impl Copies {
         now: Duration,
     ) -> &'a mut CatchUp {
         let is_new = database.catch_up.is_none();
-        let catch_up = self.raise_target(database, target, now + LAG_REPORT_DELAY);
+        let catch_up = self.raise_target(database, target, now + LAG_GRACE_PERIOD);
         if is_new {
             (catch_up.is_unconfirmed, catch_up.awaited_since) = (true, Some(now));
         }

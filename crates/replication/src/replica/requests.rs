@@ -265,7 +265,7 @@ impl Replica {
             Placement::Next => {
                 database.write(LogChange::Append { record, durable_index }, output);
                 if let Some(catch_up) = &mut database.catch_up {
-                    self.copies.record_append(catch_up, now);
+                    self.copies.record_append(catch_up, database.log.get_head().get_rank(), now);
                     self.copies.resume(database, output);
                 }
                 database.acknowledge(vote, output);
