@@ -61,7 +61,7 @@ the busy timeout. Only the chosen option was built.
 ## What stayed, and how
 
 - **A `CHECK` constraint cannot fence.** Before 3.55, `SQLITE_DIRECTONLY` applies there only to deterministic functions, so `pagegate_reopen` and `pagegate_close` are
-  declared so on those versions. I had [rejected that](bug-extension-check-constraint.md), because a constant term of a `WHERE` runs early. The alternative without
+  declared so on those versions. I had [rejected that](bugs/extension-check-constraint.md), because a constant term of a `WHERE` runs early. The alternative without
   inspection, a refusal in any transaction, breaks `SELECT pagegate_close(name) FROM room`.
 - **No stale read under a cursor.** The `xFetch` check is enough; the interrupt of lock holders is gone.
 - **The page size and data version before the first read.** The open shows SQLite the header without a lock, and runs no `SELECT`. The placeholder schema caused three known

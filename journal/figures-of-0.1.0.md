@@ -171,6 +171,6 @@ A first transaction costs one round trip for each page that it needs in turn and
 | `pagegate sql`, one row | 0.12 | 0.15 | 0.22 to 0.23 |
 | `pagegate sql`, a full scan | 0.17 to 0.20 | 0.54 to 0.56 | 7.8 to 8.3 |
 
-The [Node.js package](../docs/node.md#tests-and-speed) and the [extension](../docs/sqlite-extension.md#tests-and-speed) have their own figures.
+The [Node.js package](node-event-loop-cost.md) and the [extension](extension-tokens.md#cpu) have their own figures.
 
 [measurements.json](plots/measurements.json) has the data of the plots.
