@@ -8,7 +8,7 @@ a disk from before a restore, and [the histories of earlier releases](bugs/two-h
 
 ## Decision
 
-A command draws a random token, every disk that takes part fsyncs it, and only then does a map name it. [Guarantees](../docs/guarantees.md#why-they-hold) has the argument.
+A command draws a random token, every disk that takes part fsyncs it, and only then does a map name it. [Guarantees](../docs/internals/proof.md) has the argument.
 
 | Question | Chosen | Rejected |
 |---|---|---|

@@ -49,7 +49,7 @@ rounds, each with three kinds of damage and then the loss of another disk. It ve
 | Bytes are appended to both roots of a running node | Each write replaced the first block, but a start checked the whole file. The damage outlived every scrub. After it had happened to each node in turn, a restart of all left every shard with `lost state`, and the data only in `orphan-*` files. | Fixed: `bytes_after_the_block_of_each_root_are_no_loss` |
 | The controller's file is damaged on each running voter in turn | Nothing read or wrote it until the next election or map. After a restart of all, a cluster whose map had changed needed `reset-controller`. | Fixed: `the_controller_file_of_each_running_node_is_rewritten_in_turn` |
 | One root holds a peer's, with a higher sequence | The node refused every start, although its other copy was intact. A format 1 manifest did the same. | Fixed: `a_copy_of_the_root_that_holds_the_root_of_a_peer_is_replaced` |
-| Both catalogs are damaged on a disk that is 74% full | The `orphan-*` files keep their space, so the copy from the peers stops with a full disk. It completes once they are deleted. | Open; [the manual](../docs/operations.md#a-disk-is-lost) has the step |
+| Both catalogs are damaged on a disk that is 74% full | The `orphan-*` files keep their space, so the copy from the peers stops with a full disk. It completes once they are deleted. | Open; [the manual](../docs/failures.md#a-disk-is-lost) has the step |
 | ext4 has a damaged inode for `controller`, for both roots or for both catalogs | The rename fails with `EUCLEAN`, and the node exits at every start, with the file's name. It recovers from damaged inodes of one root, one catalog, a segment, a tail, the WAL, its roots and the reserve. | Open; it needs `fsck` or an empty directory |
 
 The first two have one cause. A file that only a start reads is safe only if a periodic write replaces everything that the start checks.

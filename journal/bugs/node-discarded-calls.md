@@ -45,4 +45,4 @@ The first pair does differ earlier, in the stack of the subscription. Seeing tha
 
 So a sound rule must refuse the correct program of each pair. One was built: an error counts as handled only if the call has a `catch` of its own, or its `code` is read. It ends both expected failures for tickets, and the manual's program passes.
 But an application's own error has no `code` to read. In a room whose four players catch every refusal with `try`, and a third of whose requests are refused, it failed 191 to 195 of the 200 tickets of successful
-requests, in three runs. It was not kept. The [manual](../../docs/node.md#reply-only-for-an-applied-call) shows the safe form of each program.
+requests, in three runs. It was not kept. The manual shows the safe form of each program.

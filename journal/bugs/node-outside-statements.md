@@ -20,4 +20,4 @@ After the failure, the same code must be able to send "refused". Refusing every 
 
 **Tests.** In `message-origins.test.ts`, `a job behind another body's statement in a shared queue keeps its gate` and `code that awaits a cached promise of a rolled-back request keeps its gate` fail with the mark,
 and the tester's three players receive their message again. Five expected failures show a message after a statement, after `Promise.all`, after another transaction, after the rollback, and to another room.
-The [manual](../../docs/node.md#reply-only-for-an-applied-call) shows the safe form.
+The manual shows the safe form.

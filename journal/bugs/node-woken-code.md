@@ -43,6 +43,6 @@ The first is the manual's remedy for shared queues, and would close its gate whe
 
 Another model developer checked these pairs, and found no event that tells them apart: `push` calls no hook. That developer built a rule that needs no marks and touches no other room, in which every message from outside
 a body depends on the body that is open in the gate's database. It ends the loop's expected failure, but not those of the job and the listener, which send after the rollback. In a room of four players, a third of whose
-requests were refused, it closed the gates of 26 or 27 of the 200 successful requests, in three runs. It was not kept. The [manual](../../docs/node.md#reply-only-for-an-applied-call) shows the safe form of each program.
+requests were refused, it closed the gates of 26 or 27 of the 200 successful requests, in three runs. It was not kept. The manual shows the safe form of each program.
 
 Since the marks were undone, the random bodies no longer send from such a loop. Outside code that uses `tx` has [its own file](node-outside-statements.md).
