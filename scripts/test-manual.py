@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Runs the `console` blocks of the manual's pages, with `pagegate` from PATH.
+"""Runs the `console` blocks of the manual's pages, with the programs from PATH.
 
 Each page gets a new directory, a `cluster up` in its subdirectory `data`, and a shell. A line that
 starts with "$ " is a command, and "> " continues it. The other lines are the standard output that
@@ -63,6 +63,7 @@ def run_page(page: Path) -> str:
     commands, expected = parse_page(page)
     with tempfile.TemporaryDirectory(ignore_cleanup_errors=True) as name:
         directory = Path(name)
+        (directory / "workloads").symlink_to(ROOT / "workloads")
         with (
             start_shell(START_CLUSTER + commands, directory) as shell,
             suppress(subprocess.TimeoutExpired),
