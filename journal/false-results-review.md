@@ -316,6 +316,51 @@ third seed had not ended after 280 s on four loaded cores, and was interrupted w
 `pagegate-bench chaos --seed 880413 --hosts 6` then violated `Progress`, and no other promise, in four of six runs on overloaded cores. That seed retires all three initial nodes, and in each run one host knew only those.
 In the one history examined, the run had restarted that host with a stale `cluster.toml` that listed no other node, and it never opened a database again. That points to the run's setup and not to a repair. It is not fixed.
 
+## A twelfth review, of the clients without inference
+
+A model reviewer that had written none of the clients read their source at `706faa0`, and then ran its own programs for 62 minutes. Seven hosts (two of Rust, three of Node.js, and Python on SQLite 3.40.1 and 3.55) and the
+shell moved 18 rooms among each other every 4 s, and kept using the old handles. They used every form of call, gates, hooks, barriers, closes, drains, pools, read-only handles, migrations, wake times and messages between rooms, with
+ignored errors and missing `await`s. Each wrote what it was told to a file. A checker compared those files with the final rows.
+
+The 50 runs used debug builds on three overloaded cores. They had 374 host kills, 85 host pauses, 304 node kills, 297 node pauses, 14 lost disks, 234 partitions, 55 stalls, 33 periods of dropped acknowledgements, and 25,018 generations.
+A write can be reported more than once.
+
+| Interface | Reported as durable | As lost | As not applied | Reads |
+|---|--:|--:|--:|--:|
+| Rust | 1,067,943 | 355,046 | 312,351 | 481,090 |
+| Node.js | 1,899,003 | 529,410 | 353,321 | 278,115 |
+| Extension | 449,024 | 121,191 | 97,527 | 33,605 |
+| Shell | 17,438 | | 3,449 | 10,705 |
+
+No ticket of a call or a token was false, and neither was any of 501,551 gate outputs, 320,121 messages between rooms or 10,088 migrations, although 82,761 writes with an unknown outcome were really lost. With hosts that report
+without waiting, one run of 25 s gave false results for each interface, and for messages between rooms. The checker also detected nine edits of the record, one for each of its other checks.
+
+All five findings were reports about *other* calls, or a statement that ran outside its transaction. Each was reproduced before its fix, and has a test.
+
+| Interface | Input | Result before | Fix | Found by |
+|---|---|---|---|---|
+| Node.js | A room closes itself, and then a discarded write or a hook's unsaved change precedes `close()` | It resolved | Each `close()` checks the calls before it | A run |
+| Node.js | A fence or a close refuses a discarded call, and `drain` follows at once | An empty list | So does each drain | A run |
+| Rust | A dropped call and `Room::close` follow a higher epoch, a drain or another handle's close | `Ok` | An unobserved rejection fails a later close | Reading |
+| Extension | A `mode=ro` connection is opened before its process's writer | Its `pagegate_flush()` was durable in a stall, and its reads missed that writer | It joins that generation at its next transaction | Reading |
+| Shell | `BEGIN; DELETE FROM t; ROLLBACK;` is pasted, and the open behind `BEGIN` times out | An error, and then the rows were deleted | That error ends an interactive shell too | A run |
+
+Only the last 7 runs, of 8 minutes, had all five fixes. The libraries had theirs for the last 41 minutes.
+
+One more run lacked a row that Python had inserted and committed without an error or a token, before a successful `pagegate_flush()`. That program dropped a cursor on one thread while another used its pooled connection. CPython 3.11.2 can
+then lose the other's `SQLITE_BUSY`, as it did in 1 of 400 attempts on a local file without the extension. That is the inferred cause; the record has no trace of the statement.
+
+Three changes of meaning had no error of their own:
+
+| Change | Result |
+|---|---|
+| `mode=ro` may lag | Within a process it no longer does. Across processes, a URI that was meant to fence equals one that was not. |
+| A write's token does not cover later writes | Kept. An old program that reuses it makes the same calls as a correct one whose pooled connection has since served a write without a token. |
+| A synchronous body commits with a promise pending | Kept. Only a hook can see that promise. Its late statement throws, which ends the process unless the program catches that. |
+
+The scenarios of the extension's deleted tests also ran on a local file and on pagegate: all 186 cases without a fault or a reopen were equal on both versions of SQLite. Those of a promise without a successor are now in
+`test_open_cursors.py`, `test_attached_files.py` and `failed-statements.test.ts`.
+
 ## The ported tests
 
 Six checks of `host_api` had become less strict. One masked exactly the change counter that it was meant to check, and one took its expectation
