@@ -159,7 +159,7 @@ impl StoreClient {
         let thread_count = config.flusher_thread_count;
         let queue_share_bytes = (config.host_backlog_mib << 20) / 8 / thread_count;
         let short_queue_bytes = self.backlog.get_reserve_bytes() / thread_count / REPLICA_COUNT;
-        let max_credit_bytes = (queue_share_bytes / 4).max(MIN_CREDIT_LIMIT_BYTES);
+        let max_credit_bytes = (queue_share_bytes / 2).max(MIN_CREDIT_LIMIT_BYTES);
         let defaults = ClientOptions::default();
         FlusherConfig {
             cluster: self.cluster.clone(),

@@ -100,7 +100,8 @@ proptest! {
                 prop_assert_eq!(apply_list(*page, &replaced), expected);
             }
         }
-        let has_reset = steps.iter().any(|(_, is_reset)| *is_reset);
+        let has_reset = patch::iter_patches(&list).any(|patch| patch.is_reset);
+        prop_assert!(has_reset || steps.iter().all(|(_, is_reset)| !is_reset));
         prop_assert_eq!(patch::build_page(patch::iter_patches(&merged)), has_reset.then_some(expected));
     }
 
@@ -185,6 +186,20 @@ fn one_changed_byte_takes_ten_bytes() {
     let mut list = Vec::new();
     patch::encode_difference(3, Some(&ZERO_PAGE), &page, &mut list);
     assert_eq!(list.len(), 10);
+}
+
+#[test]
+fn only_a_page_that_is_unrelated_to_its_base_needs_no_base() {
+    let (base, mut shifted, mut rewritten) = (build_noise(1), build_noise(1), build_noise(2));
+    let list = encode_versions(&[base, rewritten]);
+    assert_eq!(patch::build_page(patch::iter_patches(&list)), Some(rewritten));
+    assert!(list.len() <= PAGE_SIZE + 10, "{} bytes", list.len());
+    shifted.rotate_left(7);
+    rewritten[..PAGE_SIZE / 4].copy_from_slice(&base[..PAGE_SIZE / 4]);
+    for page in [shifted, rewritten] {
+        let list = encode_versions(&[base, page]);
+        assert!(list.len() < PAGE_SIZE / 4 * 3 + 16, "{} bytes", list.len());
+    }
 }
 
 #[test]

@@ -19,7 +19,9 @@ use pagegate_host::cache::PageCache;
 pub(super) const SECTOR_SIZE: usize = 512;
 
 /// A thread keeps the buffers of a transaction of up to this many pages for its next one.
-const MAX_REUSED_PAGE_COUNT: usize = 64;
+const MAX_REUSED_PAGE_COUNT: usize = 256;
+/// The most that a patch list grows by at once, ahead of its patches.
+const MAX_RESERVED_PATCH_BYTES: usize = 1 << 20;
 
 thread_local! {
     static SPARE_STAGING: Cell<Option<Box<Staging>>> = const { Cell::new(None) };
@@ -222,7 +224,14 @@ impl Staging {
         for position in 0..self.sorted_indexes.len() {
             self.read_page(self.sorted_indexes[position], 0..PAGE_SIZE, cache)?;
         }
-        for &page_index in &self.sorted_indexes {
+        for (position, &page_index) in self.sorted_indexes.iter().enumerate() {
+            // A list of whole pages would otherwise be copied at each doubling of its capacity.
+            if position >= 4 && patches.len() + 2 * PAGE_SIZE > patches.capacity() {
+                let expected_bytes = (self.sorted_indexes.len() - position + 2) * (PAGE_SIZE + 16);
+                if patches.len() >= position * PAGE_SIZE / 4 {
+                    patches.reserve(expected_bytes.min(MAX_RESERVED_PATCH_BYTES));
+                }
+            }
             let base = if page_index < kept_page_count { cache.get_page(page_index) } else { None };
             patch::encode_difference(page_index, base, self.get_result(page_index), patches);
         }

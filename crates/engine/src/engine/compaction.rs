@@ -28,8 +28,12 @@ use crate::StorageOptions;
 use crate::disk::DiskPace;
 use crate::pages::{BASE_LEVEL, Entry, FileId, FileKind, Layer, Merge, MergeGroup};
 
-/// The jobs that run at once. Each sweep runs at most one.
+/// The jobs that run at once, each of another sweep.
 const MAX_JOB_COUNT: usize = 2;
+/// The same for any sweeps, from this debt ratio on. One job merges what about 400 MiB/s of large
+/// values supersede; see `journal/large-values.md`.
+const MAX_PARALLEL_JOB_COUNT: usize = 4;
+const MIN_PARALLEL_DEBT_RATIO: f64 = 0.75;
 /// The input of a job, in segments.
 const SEGMENTS_PER_JOB: u64 = 4;
 /// The entries that one call examines under the node's lock.
@@ -52,16 +56,21 @@ pub(crate) enum SweepKind {
     Cleanup,
 }
 
+#[derive(Debug)]
+struct RunningJob {
+    first_database: DatabaseId,
+    /// The most that it writes, and what it has written.
+    output_bytes: u64,
+    written_bytes: Arc<AtomicU64>,
+}
+
 #[derive(Debug, Default)]
 struct Sweep {
     /// The last database that the sweep has examined.
     cursor: Option<DatabaseId>,
     duration: Duration,
     next_start: Duration,
-    is_running: bool,
-    /// The most that the running job writes, and what it has written.
-    output_bytes: u64,
-    written_bytes: Arc<AtomicU64>,
+    jobs: Vec<RunningJob>,
     /// The files that a cleanup empties, and the live bytes of the segments among them at its start.
     sparse_files: BTreeSet<FileId>,
     moved_bytes: u64,
@@ -155,11 +164,8 @@ impl Compactor {
 
     /// Returns the most that the running jobs have yet to write.
     pub fn count_unwritten_bytes(&self) -> u64 {
-        let running = self.sweeps.values().filter(|sweep| sweep.is_running);
-        running
-            .map(|sweep| {
-                sweep.output_bytes.saturating_sub(sweep.written_bytes.load(Ordering::Relaxed))
-            })
+        let jobs = self.sweeps.values().flat_map(|sweep| &sweep.jobs);
+        jobs.map(|job| job.output_bytes.saturating_sub(job.written_bytes.load(Ordering::Relaxed)))
             .sum()
     }
 
@@ -315,15 +321,27 @@ impl Compactor {
         if std::mem::take(&mut self.may_start_sweeps) {
             self.start_sweeps(inventory, limits, allowed_share, options, now);
         }
-        let running_count = self.sweeps.values().filter(|sweep| sweep.is_running).count();
-        if running_count >= if limits.shortage >= Shortage::Scarce { 1 } else { MAX_JOB_COUNT } {
+        let ratio = self.debt.compute_ratio(inventory, options);
+        // Each job checks `limits` alone, so parallel ones need space for all of their outputs.
+        let max_output_bytes =
+            2 * self.largest_base_bytes + SEGMENTS_PER_JOB * options.segment_bytes;
+        let is_parallel = ratio >= MIN_PARALLEL_DEBT_RATIO
+            && !is_pressed
+            && limits.spare_bytes / 2 >= MAX_PARALLEL_JOB_COUNT as u64 * max_output_bytes;
+        let max_job_count = match is_parallel {
+            _ if limits.shortage >= Shortage::Scarce => 1,
+            true => MAX_PARALLEL_JOB_COUNT,
+            false => MAX_JOB_COUNT,
+        };
+        if self.sweeps.values().map(|sweep| sweep.jobs.len()).sum::<usize>() >= max_job_count {
             return None;
         }
-        let ready = self
-            .sweeps
-            .iter_mut()
-            .filter(|(_, sweep)| !sweep.is_running && (now >= sweep.next_start || is_pressed));
-        let (&kind, sweep) = ready.min_by_key(|(_, sweep)| sweep.next_start)?;
+        let has_entries = |sweep: &Sweep| inventory.iter_entries(sweep.cursor).next().is_some();
+        let ready = self.sweeps.iter_mut().filter(|(_, sweep)| match sweep.jobs.is_empty() {
+            true => now >= sweep.next_start || is_pressed,
+            false => is_parallel && has_entries(sweep),
+        });
+        let (&kind, sweep) = ready.min_by_key(|(_, sweep)| (sweep.jobs.len(), sweep.next_start))?;
         let (mut selected, mut job_bytes, mut examined_count) = (Vec::new(), 0, 0);
         let mut used_bytes = 0;
         for (id, entry) in inventory.iter_entries(sweep.cursor).take(MAX_EXAMINED_COUNT) {
@@ -391,12 +409,10 @@ impl Compactor {
                 .mul_f64(examined_count as f64 / inventory.count_entries().max(1) as f64),
         };
         // A job writes at most what it reads.
-        let ratio = self.debt.compute_ratio(inventory, options);
         let pace = DiskPace::new(2 * job_bytes, duration.mul_f64((1.0 - ratio).max(0.0)));
         sweep.next_start = now + pace.compute_duration(2 * job_bytes);
-        sweep.is_running = !selected.is_empty();
-        if !sweep.is_running {
-            if inventory.iter_entries(sweep.cursor).next().is_none() {
+        let Some(&(first_database, ..)) = selected.first() else {
+            if sweep.jobs.is_empty() && !has_entries(sweep) {
                 self.sweeps.remove(&kind);
                 if kind == SweepKind::Cleanup {
                     self.debt.sparse_bytes = 0;
@@ -410,14 +426,20 @@ impl Compactor {
                 });
             }
             return None;
-        }
-        (sweep.output_bytes, sweep.written_bytes) = (used_bytes, Arc::default());
-        Some((kind, build_merges(selected, inventory, options), pace, sweep.written_bytes.clone()))
+        };
+        let written_bytes = Arc::<AtomicU64>::default();
+        sweep.jobs.push(RunningJob {
+            first_database,
+            output_bytes: used_bytes,
+            written_bytes: written_bytes.clone(),
+        });
+        Some((kind, build_merges(selected, inventory, options), pace, written_bytes))
     }
 
-    /// Ends the job of sweep `kind`.
+    /// Ends a job of sweep `kind`.
     pub fn complete_job(&mut self, kind: SweepKind, merges: &[Merge]) {
-        self.sweeps.get_mut(&kind).expect("a sweep outlasts its job").is_running = false;
+        let sweep = self.sweeps.get_mut(&kind).expect("a sweep outlasts its jobs");
+        sweep.jobs.retain(|job| job.first_database != merges[0].database);
         for merge in merges {
             assert!(self.merging.remove(&merge.database), "a database has one merge at a time");
             let inputs = merge.groups.iter().flat_map(|group| &group.inputs);

@@ -17,6 +17,7 @@ pub(super) struct ByteMask {
 
 impl ByteMask {
     pub const EMPTY: Self = Self { words: [0; PAGE_SIZE / LINE_BYTES], summary: 0 };
+    pub const FULL: Self = Self { words: [u64::MAX; PAGE_SIZE / LINE_BYTES], summary: u64::MAX };
 
     /// Returns the offsets at which `left` and `right` differ.
     #[allow(unsafe_code)]
@@ -57,6 +58,13 @@ impl ByteMask {
             summary &= summary - 1;
         }
         found_count >= count
+    }
+
+    /// Returns whether the mask has an offset in each line, and lacks at most `max_missing_count`.
+    #[inline]
+    pub fn is_nearly_full(&self, max_missing_count: u32) -> bool {
+        self.summary == u64::MAX
+            && self.words.iter().map(|word| word.count_zeros()).sum::<u32>() <= max_missing_count
     }
 
     /// Returns the first offset of the mask at or after `offset`, or `PAGE_SIZE`.

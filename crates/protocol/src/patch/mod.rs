@@ -34,6 +34,12 @@ use crate::{MAX_FILE_SIZE, PAGE_SIZE, Page, compute_checksum};
 /// A page of zeros.
 pub const ZERO_PAGE: Page = [0; PAGE_SIZE];
 
+/// A page that keeps at most this many bytes of its base gets a reset patch. Those bytes are chance
+/// matches, which its ranges would include anyway, and a node never reads what a reset supersedes.
+const MAX_KEPT_BYTES_OF_RESET: u32 = PAGE_SIZE as u32 / 8;
+/// A reset patch with at most this many zeros has one range. Random bytes have about 16.
+const MAX_ZEROS_OF_SINGLE_RANGE: u32 = 32;
+
 /// Bytes that a patch takes from another offset of its base.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 struct CopyOperation {
@@ -187,19 +193,30 @@ pub fn is_interior_page(page: &[u8]) -> bool {
     matches!(page, [2 | 5, ..])
 }
 
-/// Appends to `list` the patch from `base` to `page`; a reset patch if `base` is `None`.
-/// Appends nothing if `base` equals `page`.
+/// Appends to `list` the patch from `base` to `page`; a reset patch if `base` is `None` or unrelated
+/// to `page`. Appends nothing if `base` equals `page`.
 pub fn encode_difference(page_index: u32, base: Option<&Page>, page: &Page, list: &mut Vec<u8>) {
-    let mut changed = ByteMask::compare_pages(base.unwrap_or(&ZERO_PAGE), page);
-    let copies = match base {
-        Some(_) if changed.is_empty() => return,
-        Some(base) => shifts::find_copies(base, page, &mut changed),
-        None => Vec::new(),
-    };
-    let is_hot = is_interior_page(page);
-    let checksum = compute_checksum(page);
-    let header = Header { page_index, is_reset: base.is_none(), is_hot, checksum };
+    let Some(base) = base else { return encode_reset(page_index, page, list) };
+    let mut changed = ByteMask::compare_pages(base, page);
+    if changed.is_empty() {
+        return;
+    }
+    let copies = shifts::find_copies(base, page, &mut changed);
+    if changed.is_nearly_full(MAX_KEPT_BYTES_OF_RESET) {
+        return encode_reset(page_index, page, list);
+    }
+    let (is_hot, checksum) = (is_interior_page(page), compute_checksum(page));
+    let header = Header { page_index, is_reset: false, is_hot, checksum };
     write_patch(header, &copies, page, &changed, MAX_JOINED_GAP, list);
+}
+
+fn encode_reset(page_index: u32, page: &Page, list: &mut Vec<u8>) {
+    let nonzero = ByteMask::compare_pages(&ZERO_PAGE, page);
+    let is_dense = nonzero.is_nearly_full(MAX_ZEROS_OF_SINGLE_RANGE);
+    let (is_hot, checksum) = (is_interior_page(page), compute_checksum(page));
+    let header = Header { page_index, is_reset: true, is_hot, checksum };
+    let literals = if is_dense { &ByteMask::FULL } else { &nonzero };
+    write_patch(header, &[], page, literals, MAX_JOINED_GAP, list);
 }
 
 /// Appends to `list` a reset patch for `page`, compressed if that is shorter. It is for imports: one

@@ -13,7 +13,7 @@ use super::{COMMIT_OVERHEAD_BYTES, compute_commit_charge};
 use crate::instrumentation::count_branch;
 
 /// A commit of more than this many chunks is a batch of its own, and its chunks share no memory.
-pub(super) const MAX_COPIED_CHUNK_COUNT: usize = 4;
+pub(super) const MAX_COPIED_CHUNK_COUNT: usize = 8;
 /// The part of a commit's overhead that stays after a merge: its waiter.
 const WAITER_BYTES: usize = 32;
 /// Commits are merged when their patches have doubled in size and their number is at least this.
