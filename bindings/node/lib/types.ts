@@ -63,6 +63,8 @@ export interface HostStatistics {
   peakBacklogBytes: number;
   refusalCount: number;
   cachedBytes: number;
+  waitingCommitBytes: number;
+  sqliteBytes: number;
   localFileBytes: number;
   fetchedPageCount: number;
   openDatabaseCount: number;

@@ -4,7 +4,7 @@
 //! difference to the current period. All databases of a process share the periods' boundaries.
 
 use std::cmp::Reverse;
-use std::sync::atomic::{AtomicU32, AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::{AtomicU8, AtomicU16, AtomicU32, AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, LazyLock, Weak};
 use std::time::{Duration, Instant};
 
@@ -21,6 +21,9 @@ const PERIOD: Duration = Duration::from_secs(10);
 const MAX_SCAN_COUNT: usize = 2048;
 /// A host with more databases ranks only candidates, unless the caller asks for more than these.
 const CANDIDATE_COUNT: usize = 256;
+
+/// The size from which a commit costs the store more for its bytes than for its record.
+const LARGE_COMMIT_BYTES: usize = 16 << 10;
 
 /// What [`Host::get_busiest_databases`](crate::Host::get_busiest_databases) ranks by.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -58,12 +61,31 @@ pub(crate) struct ActivityCounters {
     sql_us: AtomicU64,
     /// The wrapping coarse time at which the running turn began. It is 0 without one.
     turn_start_us: AtomicU32,
+    /// One bit for each of the last commits, set for a large one, and the size of the last such one.
+    large_commit_bits: AtomicU8,
+    large_commit_kib: AtomicU16,
 }
 
 impl ActivityCounters {
     #[inline]
     pub fn add_bytes(&self, byte_count: usize) {
         self.byte_count.store(self.byte_count.load(Relaxed) + byte_count as u64, Relaxed);
+        let is_large = byte_count >= LARGE_COMMIT_BYTES;
+        let bits = self.large_commit_bits.load(Relaxed) << 1 | u8::from(is_large);
+        self.large_commit_bits.store(bits, Relaxed);
+        if is_large {
+            self.large_commit_kib.store((byte_count >> 10).try_into().unwrap_or(u16::MAX), Relaxed);
+        }
+    }
+
+    /// Returns the expected bytes of the next commit if two of the last eight were large, or else 0.
+    #[inline]
+    pub fn predict_large_commit(&self) -> usize {
+        let bits = self.large_commit_bits.load(Relaxed);
+        match bits & bits.wrapping_sub(1) {
+            0 => 0,
+            _ => usize::from(self.large_commit_kib.load(Relaxed)) << 10,
+        }
     }
 
     #[inline]

@@ -51,8 +51,8 @@ struct HostState {
     peak_bytes: usize,
     queued_bytes: usize,
     served_waiter_count: u64,
-    /// The number of times that [`Account::release`] has returned budget.
-    flush_count: u64,
+    /// The budget that [`Account::release`] has returned.
+    flushed_bytes: u64,
     /// First-in, first-out for each [`Priority`].
     waiters: [VecDeque<(usize, oneshot::Sender<Grant>)>; 2],
 }
@@ -97,6 +97,16 @@ impl HostBacklog {
         self.state.lock().queued_bytes
     }
 
+    /// Returns the budget that the databases hold.
+    pub fn get_commit_bytes(&self) -> usize {
+        let state = self.state.lock();
+        state.used_bytes - state.queued_bytes
+    }
+
+    pub fn get_flushed_bytes(&self) -> u64 {
+        self.state.lock().flushed_bytes
+    }
+
     #[cfg(test)]
     pub fn get_free_bytes(&self) -> usize {
         self.limit_bytes - self.state.lock().used_bytes
@@ -139,7 +149,7 @@ impl HostBacklog {
     pub fn observe_progress(&self) -> impl FnMut() -> bool + Send {
         let get_position = || {
             let state = self.state.lock();
-            (state.flush_count, (state.served_waiter_count, Reverse(state.used_bytes)))
+            (state.flushed_bytes, (state.served_waiter_count, Reverse(state.used_bytes)))
         };
         let mut previous_position = get_position();
         move || {
@@ -223,7 +233,7 @@ impl HostBacklog {
     fn release(self: &Arc<Self>, bytes: usize, is_flush: bool) {
         if bytes > 0 {
             let mut state = self.state.lock();
-            state.flush_count += u64::from(is_flush);
+            state.flushed_bytes += if is_flush { bytes as u64 } else { 0 };
             state.used_bytes -= bytes;
             self.serve_waiters(state);
         }

@@ -8,6 +8,7 @@ use pagegate_transport::ClusterConfig;
 use serde::Deserialize;
 
 use crate::error::Error;
+use crate::memory_limits::{MIN_MEMORY_MIB, MemoryLimits, compute_default_memory_mib};
 
 /// Keeps every size in bytes far below overflow.
 const MAX_SIZE: usize = 1 << 30;
@@ -31,17 +32,19 @@ pub enum BacklogPolicy {
 pub struct HostConfig {
     #[serde(skip)]
     cluster: Option<ClusterConfig>,
+    /// See [`Self::set_memory_mib`].
+    memory_mib: Option<usize>,
     /// The bytes of unflushed commits that one database may hold. A larger transaction is admitted
     /// when the database has no other backlog. Default: 16.
     pub database_backlog_mib: usize,
     /// The bytes of unflushed commits and send queues of all databases. One eighth is reserved for
-    /// databases with little backlog and for short queues. Default: 1024, or an eighth of the
-    /// memory of the process's cgroup or of the machine if that is less.
+    /// databases with little backlog and for short queues. Default: a quarter of
+    /// [`memory_mib`](Self::set_memory_mib).
     pub host_backlog_mib: usize,
     /// What a commit does at either limit. Default: `"wait"`.
     pub backlog_policy: BacklogPolicy,
-    /// How long a database's calls may wait for a thread. Once they have waited longer throughout a
-    /// second, its new calls fail with [`Error::Refused`]. Default: `"100ms"`.
+    /// How long a database's calls may wait for a thread, or for a store that is behind. Once they have
+    /// waited longer throughout a second, its new calls fail with [`Error::Refused`]. Default: `"100ms"`.
     #[serde(with = "humantime_serde")]
     pub max_queue_delay: Duration,
     /// The memory for cached pages of all databases. Default: as for `host_backlog_mib`.
@@ -89,20 +92,15 @@ pub struct HostConfig {
     pub metrics_listen: Option<std::net::SocketAddr>,
 }
 
-/// The backlog and the page cache together get a quarter of the memory. SQLite, the commits that wait
-/// for the backlog and the application need the rest.
-fn compute_default_share_mib(memory_limit_bytes: u64) -> usize {
-    ((memory_limit_bytes >> 20) / 8).clamp(1, 1024) as usize
-}
-
 /// The default limits, without a cluster. Use [`HostConfig::from_file`] to connect.
 impl Default for HostConfig {
     fn default() -> Self {
         let client = ClientOptions::default();
         let core_count = std::thread::available_parallelism().map_or(1, usize::from);
-        let share_mib = compute_default_share_mib(pagegate_metrics::read_memory_limit_bytes());
+        let share_mib = compute_default_memory_mib(pagegate_metrics::read_memory_limit_bytes()) / 4;
         Self {
             cluster: None,
+            memory_mib: None,
             database_backlog_mib: 16,
             host_backlog_mib: share_mib,
             backlog_policy: BacklogPolicy::Wait,
@@ -147,7 +145,7 @@ impl HostConfig {
             let value = value.parse().map_err(|_| describe(format!("{value} is not TOML")))?;
             table.entry(*key).or_insert(value);
         }
-        let mut config = Self::deserialize(table).map_err(|error| describe(error.to_string()))?;
+        let mut config = Self::parse_table(table).map_err(|error| describe(error.to_string()))?;
         config.validate().map_err(describe)?;
         config.cluster = Some(cluster);
         if let (Some(directory), Some(parent)) = (&mut config.cache_directory, path.parent()) {
@@ -160,7 +158,36 @@ impl HostConfig {
     #[doc(hidden)]
     pub fn from_table(table: &str) -> Result<Self, Error> {
         let describe = |error: toml::de::Error| format!("invalid limits: {}", error.message());
-        toml::from_str(table).map_err(describe).map_err(Error::Config)
+        table.parse().and_then(Self::parse_table).map_err(describe).map_err(Error::Config)
+    }
+
+    fn parse_table(mut table: toml::Table) -> Result<Self, toml::de::Error> {
+        if let Some(memory_mib) = table.get("memory_mib").and_then(toml::Value::as_integer) {
+            for key in ["host_backlog_mib", "page_cache_mib"] {
+                table.entry(key).or_insert((memory_mib / 4).max(0).into());
+            }
+        }
+        Self::deserialize(table)
+    }
+
+    /// Sets the host's memory budget, which is the key `memory_mib`, and gives `host_backlog_mib` and
+    /// `page_cache_mib` a quarter of it each. The other limits derive from what those two leave.
+    /// Default: 4096, or half of the memory of the process's cgroup or of the machine if that is less.
+    pub fn set_memory_mib(&mut self, memory_mib: usize) {
+        self.memory_mib = Some(memory_mib);
+        (self.host_backlog_mib, self.page_cache_mib) = (memory_mib / 4, memory_mib / 4);
+    }
+
+    /// Returns the memory budget. Unless it is set, it is twice `host_backlog_mib` and `page_cache_mib`.
+    pub fn get_memory_mib(&self) -> usize {
+        let sum_mib = self.host_backlog_mib + self.page_cache_mib;
+        self.memory_mib.unwrap_or(sum_mib + sum_mib.max(MIN_MEMORY_MIB))
+    }
+
+    #[doc(hidden)]
+    pub fn compute_memory_limits(&self) -> MemoryLimits {
+        let remainder_mib = self.get_memory_mib() - self.host_backlog_mib - self.page_cache_mib;
+        MemoryLimits::new(remainder_mib, self.page_cache_mib)
     }
 
     /// Returns the nodes and credentials of `cluster.toml`.
@@ -179,6 +206,7 @@ impl HostConfig {
 
     pub(crate) fn validate(&self) -> Result<(), String> {
         let counts = [
+            ("memory_mib", self.memory_mib.unwrap_or(MAX_SIZE), MIN_MEMORY_MIB..=MAX_SIZE),
             ("database_backlog_mib", self.database_backlog_mib, 1..=MAX_SIZE),
             ("host_backlog_mib", self.host_backlog_mib, 1..=MAX_SIZE),
             ("page_cache_mib", self.page_cache_mib, 0..=MAX_SIZE),
@@ -192,6 +220,14 @@ impl HostConfig {
             if !range.contains(&value) {
                 return Err(format!("{key} is {value}; it must be in {range:?}"));
             }
+        }
+        let (memory_mib, sum_mib) =
+            (self.get_memory_mib(), self.host_backlog_mib + self.page_cache_mib);
+        if sum_mib > memory_mib - memory_mib / 4 {
+            return Err(format!(
+                "host_backlog_mib and page_cache_mib add up to {sum_mib}; they may take three \
+                 quarters of memory_mib, which is {memory_mib}"
+            ));
         }
         let durations = [
             ("durability_timeout", self.durability_timeout, Duration::from_millis(1)..=MAX_TIMEOUT),
@@ -217,7 +253,16 @@ impl HostConfig {
 }
 
 #[test]
-fn the_default_limits_follow_the_memory_up_to_one_gib() {
-    let shares_mib = [0, 512 << 20, 8 << 30, u64::MAX].map(compute_default_share_mib);
-    assert_eq!(shares_mib, [1, 64, 1024, 1024]);
+fn the_budget_and_its_two_largest_parts_follow_each_other() {
+    for (table, expected) in [
+        ("memory_mib = 512", Some([512, 128, 128])),
+        ("memory_mib = 512\npage_cache_mib = 256", Some([512, 128, 256])),
+        ("host_backlog_mib = 100\npage_cache_mib = 50", Some([300, 100, 50])),
+        ("memory_mib = 512\npage_cache_mib = 257", None),
+        ("memory_mib = 63", None),
+    ] {
+        let config = HostConfig::from_table(table).unwrap();
+        let sizes_mib = [config.get_memory_mib(), config.host_backlog_mib, config.page_cache_mib];
+        assert_eq!(config.validate().ok().map(|()| sizes_mib), expected, "{table}");
+    }
 }

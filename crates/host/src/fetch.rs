@@ -120,8 +120,10 @@ impl LocalGeneration {
             let remainder = pages.iter().skip(retainable_count);
             let local_count =
                 remainder.take_while(|index| cache.allocate_local_page(**index)).count();
+            let displaces_pages = cache.count_free_pages() < pages.len()
+                && !pages.iter().all(|index| cache.allocate_local_page(*index));
             // While space or the link is scarce, only a transaction that keeps missing reads ahead.
-            if retainable_count + local_count < pages.len() || is_congested {
+            if retainable_count + local_count < pages.len() || displaces_pages || is_congested {
                 let max_count = 4_usize.saturating_pow(miss_count);
                 pages = plan_read_ahead(&cache, max_count.min(retainable_count + local_count));
             }

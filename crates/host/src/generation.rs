@@ -24,12 +24,14 @@ use tokio::sync::{Notify, OnceCell, mpsc, oneshot, watch};
 
 use crate::activity::{ActivityCounters, ActivityHistory};
 use crate::backlog::Reservation;
+use crate::backpressure::StartPermit;
 use crate::cache::PageCache;
 use crate::call_failures::{CallFailures, CoveredFailures};
 use crate::config::{BacklogPolicy, HostConfig};
 use crate::error::Error;
 use crate::flusher_thread::Writer;
 use crate::handover::Follower;
+use crate::memory_limits::{MemoryCharge, MemoryCounter};
 use crate::metrics::{CallTiming, TurnWaits, WaitTimer};
 use crate::miss_latency::MissLatency;
 use crate::page_pacer::PagePacer;
@@ -317,6 +319,34 @@ impl LocalGeneration {
             biased;
             reason = self.wait_until_stopped() => Err(reason.into()),
             result = self.context.store.wait_for_backlog(reservation) => Ok(result),
+        }
+    }
+
+    /// Counts the `bytes` of a commit that waits for the backlog.
+    pub fn charge_waiting_commit(&self, bytes: usize) -> MemoryCharge {
+        self.context.store.backpressure.waiting_commits.charge(bytes)
+    }
+
+    pub fn get_sqlite_memory(&self) -> &Arc<MemoryCounter> {
+        &self.context.store.sqlite_memory
+    }
+
+    /// Waits until a deferred call may start. Returns `None` once the generation has stopped, as it
+    /// does if the backlog makes no progress for `durability_timeout`.
+    pub async fn wait_for_start(&self) -> Option<StartPermit> {
+        let store = &self.context.store;
+        let mut request = store.backpressure.request_start(self.activity.predict_large_commit());
+        loop {
+            let flushed_bytes = store.backlog.get_flushed_bytes();
+            let wait = store.runtime.apply_timeout(store.config.durability_timeout, &mut request);
+            tokio::select! {
+                biased;
+                _ = self.wait_until_stopped() => return None,
+                result = wait => if let Ok(permit) = result { return permit.ok() },
+            }
+            if store.backlog.get_flushed_bytes() == flushed_bytes {
+                self.stop(StopReason::DurabilityTimeout);
+            }
         }
     }
 

@@ -9,6 +9,7 @@ use pagegate_replication::client::{OpenMode, OpenRequest, StopReason};
 use pagegate_replication::page_copy::PageCopy;
 
 use crate::activity::BusiestCandidates;
+use crate::backpressure::Backpressure;
 use crate::cache::{LocalFiles, LocalPages, MemoryBudget, PageCache};
 use crate::catalog::{self, DatabaseInfo, DatabaseStatus};
 use crate::config::HostConfig;
@@ -18,9 +19,11 @@ use crate::error::Error;
 use crate::flusher_thread::build_open_request;
 use crate::generation::{Access, GenerationContext, GenerationState, LocalGeneration};
 use crate::handover::{Prefetch, Prefetches};
+use crate::memory_limits::MemoryCounter;
 use crate::memory_store::MemoryStore;
 use crate::page_pacer::PagePacer;
 use crate::query::query_latest_state;
+use crate::read_ahead_budget::ReadAheadBudget;
 use crate::registry::Registry;
 use crate::runtime::BackgroundRuntime;
 use crate::store_client::StoreClient;
@@ -67,7 +70,8 @@ impl Host {
             config.cache_directory.as_deref(),
             config.local_file_limit_mib << 20,
         )?;
-        local_files.add_patch_memory((config.page_cache_mib << 20) / 8);
+        let limits = config.compute_memory_limits();
+        local_files.add_patch_memory(limits.local_patch_bytes);
         let memory = Arc::new(MemoryBudget::new((config.page_cache_mib << 20) / PAGE_SIZE));
         let prefetch_pacer = PagePacer::new(config.prefetch_mib_per_s).map(Arc::new);
         let busiest_candidates = Arc::<BusiestCandidates>::default();
@@ -77,7 +81,7 @@ impl Host {
             prefetch_jobs: page_prefetch::start_prefetcher(&runtime.handle, prefetch_pacer.clone()),
             prefetch_pacer,
             miss_latency: Default::default(),
-            read_ahead_budget: Default::default(),
+            read_ahead_budget: ReadAheadBudget::new(limits.read_ahead_bytes / PAGE_SIZE),
             store,
         };
         Ok(Self {
@@ -91,6 +95,14 @@ impl Host {
 
     pub fn get_config(&self) -> &HostConfig {
         &self.context.store.config
+    }
+
+    pub fn get_backpressure(&self) -> &Arc<Backpressure> {
+        &self.context.store.backpressure
+    }
+
+    pub fn get_queued_call_memory(&self) -> &Arc<MemoryCounter> {
+        &self.context.store.queued_calls
     }
 
     pub fn get_runtime(&self) -> &BackgroundRuntime {

@@ -6,6 +6,7 @@
 
 mod activity;
 mod backlog;
+mod backpressure;
 pub mod cache;
 mod call_failures;
 mod catalog;
@@ -23,6 +24,7 @@ mod handover;
 mod host;
 mod idle;
 mod import_open;
+mod memory_limits;
 mod memory_store;
 mod metrics;
 mod miss_latency;
@@ -45,6 +47,7 @@ mod upload;
 
 pub use activity::{ActivityMetric, DatabaseActivity};
 pub use backlog::Reservation;
+pub use backpressure::{Backpressure, StartPermit};
 pub use call_failures::{CallFailures, CoveredFailures};
 pub use catalog::{DatabaseInfo, DatabaseStatus};
 pub use config::{BacklogPolicy, HostConfig};
@@ -55,6 +58,7 @@ pub use fork::ProcessMarker;
 pub use generation::{GenerationOwner, LocalGeneration};
 pub use handover::Prefetch;
 pub use host::Host;
+pub use memory_limits::{MemoryCharge, MemoryCounter, MemoryLimits};
 pub use memory_store::MemoryStore;
 pub use metrics::{CallTiming, CallTrace, SlowCall, SlowCallObserver};
 pub use pagegate_replication::client::{StopReason, compute_commit_charge};

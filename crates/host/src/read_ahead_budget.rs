@@ -5,9 +5,6 @@ use std::sync::Arc;
 
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
-/// 64 MiB, twice the read window.
-const MAX_PAGE_COUNT: usize = 16 << 10;
-
 /// A miss may request this many pages without a share.
 const UNCOUNTED_PAGE_COUNT: usize = 16;
 
@@ -16,13 +13,15 @@ pub(crate) struct ReadAheadBudget(Arc<Semaphore>);
 /// Dropping it returns its pages to the budget.
 pub(crate) struct ReadAheadShare(Option<OwnedSemaphorePermit>);
 
-impl Default for ReadAheadBudget {
-    fn default() -> Self {
-        Self(Arc::new(Semaphore::new(MAX_PAGE_COUNT)))
-    }
-}
-
 impl ReadAheadBudget {
+    pub fn new(page_count: usize) -> Self {
+        Self(Arc::new(Semaphore::new(page_count)))
+    }
+
+    pub fn count_free_pages(&self) -> usize {
+        self.0.available_permits()
+    }
+
     /// Takes up to `page_count` pages, but no more than half of those that are left.
     pub fn take_share(&self, page_count: usize) -> ReadAheadShare {
         let count = page_count.saturating_sub(UNCOUNTED_PAGE_COUNT);

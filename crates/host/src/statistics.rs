@@ -25,6 +25,10 @@ pub struct HostStatistics {
     pub refusal_count: u64,
     /// The bytes of pages in memory, without SQLite's own caches.
     pub cached_bytes: usize,
+    /// The bytes held by commits that wait for the backlog.
+    pub waiting_commit_bytes: usize,
+    /// The caches, schemas and statements of the library's SQLite connections, as last sampled.
+    pub sqlite_bytes: usize,
     /// The bytes allocated in the local files, to open and to closed databases.
     pub local_file_bytes: usize,
     /// The number of pages received from the store.
@@ -36,7 +40,7 @@ pub struct HostStatistics {
 impl Host {
     /// Returns the current resource use. The cost is proportional to the number of open databases.
     pub fn get_statistics(&self) -> HostStatistics {
-        let StoreClient { backlog, metrics, .. } = &*self.context.store;
+        let StoreClient { backlog, backpressure, sqlite_memory, metrics, .. } = &*self.context.store;
         let generations = self.context.registry.list_generations(None);
         let unflushed_bytes =
             generations.iter().map(|generation| generation.writer.account.get_used_bytes());
@@ -45,6 +49,8 @@ impl Host {
             peak_backlog_bytes: backlog.get_peak_bytes(),
             refusal_count: backlog.refusal_count.load(Relaxed),
             cached_bytes: self.memory.get_page_count() * PAGE_SIZE,
+            waiting_commit_bytes: backpressure.waiting_commits.get_used_bytes(),
+            sqlite_bytes: sqlite_memory.get_used_bytes(),
             local_file_bytes: self.local_files.get_used_bytes(),
             fetched_page_count: metrics.fetched_page_count.get(),
             open_database_count: generations.len(),
@@ -107,7 +113,31 @@ impl Host {
         ] {
             exposition.add_counter(name, help, value);
         }
+        let limits = config.compute_memory_limits();
+        let free_read_ahead_bytes = self.context.read_ahead_budget.count_free_pages() * PAGE_SIZE;
         for (name, help, value) in [
+            ("memory_budget_bytes", "memory_mib", config.get_memory_mib() << 20),
+            ("sqlite_bytes", "The library's SQLite connections", statistics.sqlite_bytes),
+            (
+                "waiting_commit_bytes",
+                "Commits that wait for the backlog",
+                statistics.waiting_commit_bytes,
+            ),
+            (
+                "queued_call_bytes",
+                "Queued calls beyond 64 for each database, without the values that they capture",
+                self.context.store.queued_calls.get_used_bytes(),
+            ),
+            (
+                "read_ahead_bytes",
+                "Pages that were requested ahead of need, and are not stored yet",
+                limits.read_ahead_bytes.saturating_sub(free_read_ahead_bytes),
+            ),
+            (
+                "local_patch_bytes",
+                "Changes in memory of pages in the local files",
+                limits.local_patch_bytes.saturating_sub(self.local_files.get_free_patch_bytes()),
+            ),
             ("backlog_bytes", "Unflushed commits and send queues", statistics.backlog_bytes),
             ("backlog_limit_bytes", "host_backlog_mib", config.host_backlog_mib << 20),
             ("page_cache_bytes", "Pages in memory", statistics.cached_bytes),

@@ -13,10 +13,12 @@ use tokio::sync::{Semaphore, SemaphorePermit};
 use tokio::task::JoinSet;
 
 use crate::backlog::{Account, HostBacklog};
+use crate::backpressure::Backpressure;
 use crate::config::HostConfig;
 use crate::error::Error;
 use crate::flusher_thread::{ClusterView, FlusherConfig, FlusherThread, spawn_flusher_thread};
 use crate::fork::ProcessMarker;
+use crate::memory_limits::MemoryCounter;
 use crate::memory_store::MemoryStore;
 use crate::metrics::HostMetrics;
 use crate::runtime::BackgroundRuntime;
@@ -43,6 +45,9 @@ pub(crate) struct StoreClient {
     pub cluster: Arc<ClusterView>,
     pub connector: StoreConnector,
     pub backlog: Arc<HostBacklog>,
+    pub backpressure: Arc<Backpressure>,
+    pub sqlite_memory: Arc<MemoryCounter>,
+    pub queued_calls: Arc<MemoryCounter>,
     pub metrics: Arc<HostMetrics>,
     pub process: ProcessMarker,
     pub runtime: BackgroundRuntime,
@@ -78,18 +83,27 @@ impl StoreClient {
         connector: StoreConnector,
     ) -> Result<Self, Error> {
         let describe = |cause| Error::Io { operation: "start a thread".into(), cause };
+        let limits = config.compute_memory_limits();
+        let backlog =
+            HostBacklog::new(config.host_backlog_mib << 20, config.database_backlog_mib << 20);
+        // Under a load of large frames, each flusher thread keeps a thread busy for each replica.
+        let runtime = BackgroundRuntime::start(config.flusher_thread_count * REPLICA_COUNT)
+            .map_err(describe)?;
         let mut client = Self {
             cluster: Arc::new(ClusterView::new(map)),
             connector,
-            backlog: HostBacklog::new(
-                config.host_backlog_mib << 20,
-                config.database_backlog_mib << 20,
+            backpressure: Backpressure::new(
+                backlog.clone(),
+                runtime.handle.clone(),
+                config.max_queue_delay,
+                limits.waiting_commit_bytes,
             ),
+            backlog,
+            sqlite_memory: MemoryCounter::new(limits.sqlite_bytes),
             metrics: Arc::new(HostMetrics::new(config.slow_call_threshold)),
             process: ProcessMarker::from_current_process(),
-            // Under a load of large frames, each flusher thread keeps a thread busy for each replica.
-            runtime: BackgroundRuntime::start(config.flusher_thread_count * REPLICA_COUNT)
-                .map_err(describe)?,
+            queued_calls: MemoryCounter::new(limits.queued_call_bytes),
+            runtime,
             transferred_bytes: AtomicU64::new(0),
             transfer_permits: Semaphore::new(
                 config.host_backlog_mib.div_ceil(BACKLOG_MIB_PER_TRANSFER),
@@ -100,6 +114,7 @@ impl StoreClient {
         };
         for _ in 0..client.config.flusher_thread_count {
             let flusher = spawn_flusher_thread(client.build_flusher_config()).map_err(describe)?;
+            client.backpressure.add_flusher(flusher.clone());
             client.flushers.push(flusher);
         }
         client.runtime.handle.spawn(sweep_links_periodically(client.flushers.clone()));
@@ -174,7 +189,7 @@ impl StoreClient {
                 max_credit_bytes,
                 queue_limit_bytes: queue_share_bytes,
                 chunk_bytes: (short_queue_bytes / 2).clamp(PAGE_SIZE, defaults.chunk_bytes),
-                read_window_bytes: defaults.read_window_bytes / thread_count,
+                read_window_bytes: config.compute_memory_limits().read_window_bytes / thread_count,
                 ..defaults
             },
             // Records wait for credit, so only other requests to a silent node can reach this.

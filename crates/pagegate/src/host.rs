@@ -53,7 +53,7 @@ impl Host {
     pub(crate) fn start(inner: pagegate_host::Host) -> Result<Self, Error> {
         let inner = Arc::new(inner);
         inner.start_metrics_listener()?;
-        let context = Arc::new(QueueContext::start(inner.get_config().max_queue_delay)?);
+        let context = Arc::new(QueueContext::start(&inner)?);
         Ok(Self { inner, context, rooms: Arc::default() })
     }
 

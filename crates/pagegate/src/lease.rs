@@ -470,19 +470,29 @@ impl Future for Commit {
 
 /// A place in a database's queue, which resolves to its [`Lease`]. Dropping it gives the place up.
 #[must_use = "later calls wait until the lease has been received and has ended"]
-pub struct LeaseRequest(Result<oneshot::Receiver<Turn>, Option<Error>>, CallTiming);
+pub struct LeaseRequest(RequestState, CallTiming);
+
+enum RequestState {
+    Queued(oneshot::Receiver<Turn>),
+    Deferred(Pin<Box<dyn Future<Output = Turn> + Send>>),
+    Refused(Option<Error>),
+}
 
 impl LeaseRequest {
     pub(crate) fn new(queue: &Arc<CallQueue>) -> Self {
         let (sender, receiver) = oneshot::channel();
-        Self(queue.admit_request(sender).map(|()| receiver).map_err(Some), CallTiming::start_call())
+        let state = match queue.admit_request(sender) {
+            Ok(()) => RequestState::Queued(receiver),
+            Err(error) => RequestState::Refused(Some(error)),
+        };
+        Self(state, CallTiming::start_call())
     }
 
     /// Returns the request if it has been admitted, and otherwise the error that awaiting it gives.
     pub fn check_admission(self) -> Result<Self, Error> {
         match self.0 {
-            Ok(_) => Ok(self),
-            Err(error) => Err(error.expect("it has not resolved before")),
+            RequestState::Refused(error) => Err(error.expect("it has not resolved before")),
+            _ => Ok(self),
         }
     }
 }
@@ -491,13 +501,26 @@ impl Future for LeaseRequest {
     type Output = Result<Lease, Error>;
 
     fn poll(self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<Self::Output> {
-        let Self(admission, timing) = self.get_mut();
-        let create_lease = |turn| Lease::new(turn, timing.clone());
-        match admission {
-            Ok(receiver) => Pin::new(receiver)
-                .poll(context)
-                .map(|turn| turn.map(create_lease).map_err(|_| StopReason::InternalError.into())),
-            Err(error) => Poll::Ready(Err(error.take().expect("it has not resolved before"))),
-        }
+        let Self(state, timing) = self.get_mut();
+        let turn = loop {
+            match state {
+                RequestState::Queued(receiver) => {
+                    let turn = ready!(Pin::new(receiver).poll(context));
+                    let turn = turn.map_err(|_| StopReason::InternalError)?;
+                    if !turn.queue.must_defer() {
+                        break turn;
+                    }
+                    *state = RequestState::Deferred(Box::pin(async move {
+                        drop(turn.queue.generation.wait_for_start().await);
+                        turn
+                    }));
+                }
+                RequestState::Deferred(start) => break ready!(start.as_mut().poll(context)),
+                RequestState::Refused(error) => {
+                    return Poll::Ready(Err(error.take().expect("it has not resolved before")));
+                }
+            }
+        };
+        Poll::Ready(Ok(Lease::new(turn, timing.clone())))
     }
 }

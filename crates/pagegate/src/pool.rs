@@ -250,6 +250,9 @@ impl ConnectionSource {
             _ => {}
         }
         connection.set_shared(false);
+        if connection.is_heap_budget_full() {
+            connection.release_memory();
+        }
         self.kept = Some(connection);
     }
 
@@ -285,6 +288,6 @@ impl ConnectionSource {
         {
             self.kept = None;
         }
-        self.kept.as_ref().inspect(|connection| connection.release_memory());
+        self.kept.iter_mut().for_each(|connection| connection.release_memory());
     }
 }

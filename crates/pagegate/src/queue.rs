@@ -13,11 +13,9 @@ mod call_rate;
 use std::collections::VecDeque;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
-use std::time::Duration;
 
-use crossbeam_utils::CachePadded;
 use pagegate_host::{
-    CoveredFailures, Error, Executor, GenerationOwner, LocalGeneration, ProcessMarker, StopReason,
+    Backpressure, CoveredFailures, Error, Executor, GenerationOwner, Host, LocalGeneration, MemoryCounter, ProcessMarker, StartPermit, StopReason,
     Task, TicketId, TicketKind,
 };
 use pagegate_protocol::cpu_cache::AddressRange;
@@ -33,28 +31,36 @@ use crate::ticket::{BarrierGroup, BarrierResolver, Ticket, Verdict};
 /// Each database may queue this many calls, whatever the others do.
 const RESERVED_CALL_COUNT: usize = 64;
 const MAX_DATABASE_CALL_COUNT: usize = 1 << 16;
-/// Bounds the calls of all databases beyond their reserved ones.
-const MAX_HOST_EXCESS_CALL_COUNT: usize = 1 << 20;
-/// A database takes those in granules, so that an overloaded host does not contend for their counter.
+/// A database takes further ones in granules, so that an overloaded host does not contend for their counter.
 const GRANULE_CALL_COUNT: usize = 64;
+/// Their memory, without the values that their closures capture.
+const GRANULE_BYTES: usize = GRANULE_CALL_COUNT * 256;
 
 /// What the queues of one host share.
 pub(crate) struct QueueContext {
     pub executor: Executor,
     pub pools: ConnectionPools,
     max_queue_delay_ms: u32,
-    excess_call_count: CachePadded<AtomicUsize>,
+    pub backpressure: Arc<Backpressure>,
+    /// The calls of all databases beyond their reserved ones.
+    excess_calls: Arc<MemoryCounter>,
     queue_count: AtomicUsize,
 }
 
 impl QueueContext {
-    pub fn start(max_queue_delay: Duration) -> Result<Self, Error> {
+    pub fn start(host: &Host) -> Result<Self, Error> {
         let core_count = std::thread::available_parallelism().map_or(1, usize::from);
         let executor = Executor::start(core_count)
             .map_err(|cause| Error::Io { operation: "start a thread".into(), cause })?;
-        let (pools, excess_call_count, queue_count) = Default::default();
-        let max_queue_delay_ms = max_queue_delay.as_millis().try_into().unwrap_or(u32::MAX);
-        Ok(Self { executor, pools, max_queue_delay_ms, excess_call_count, queue_count })
+        let max_queue_delay = host.get_config().max_queue_delay;
+        Ok(Self {
+            executor,
+            pools: ConnectionPools::default(),
+            max_queue_delay_ms: max_queue_delay.as_millis().try_into().unwrap_or(u32::MAX),
+            backpressure: host.get_backpressure().clone(),
+            excess_calls: host.get_queued_call_memory().clone(),
+            queue_count: AtomicUsize::new(0),
+        })
     }
 }
 
@@ -261,14 +267,11 @@ impl CallQueue {
     /// Counts a new call, unless the queues are full.
     #[inline]
     fn count_new_call(&self, state: &mut State) -> Result<(), Error> {
-        if state.needs_granule() {
-            let add_granule =
-                |count| (count < MAX_HOST_EXCESS_CALL_COUNT).then_some(count + GRANULE_CALL_COUNT);
-            if state.call_count >= MAX_DATABASE_CALL_COUNT
-                || self.context.excess_call_count.try_update(Relaxed, Relaxed, add_granule).is_err()
-            {
-                return Err(self.generation.record_refusal());
-            }
+        if state.needs_granule()
+            && (state.call_count >= MAX_DATABASE_CALL_COUNT
+                || !self.context.excess_calls.try_add(GRANULE_BYTES))
+        {
+            return Err(self.generation.record_refusal());
         }
         state.call_count += 1;
         Ok(())
@@ -308,11 +311,17 @@ impl CallQueue {
         Ok(())
     }
 
-    /// Returns the turn if every earlier call has ended.
+    /// Returns whether the next call has to await [`LocalGeneration::wait_for_start`].
+    #[inline]
+    pub fn must_defer(&self) -> bool {
+        self.context.backpressure.must_defer(&self.generation)
+    }
+
+    /// Returns the turn if every earlier call has ended, and the call need not be deferred.
     #[inline]
     pub fn try_take_turn(self: &Arc<Self>) -> Result<Option<Turn>, Error> {
         let mut state = self.lock_if_open()?;
-        Ok((state.call_count == 0).then(|| {
+        Ok((state.call_count == 0 && !self.must_defer()).then(|| {
             state.call_count = 1;
             Turn::new(self.clone(), &mut state)
         }))
@@ -454,13 +463,23 @@ impl CallQueue {
     fn count_ended_call(&self, state: &mut State) {
         state.call_count -= 1;
         if state.needs_granule() {
-            self.context.excess_call_count.fetch_sub(GRANULE_CALL_COUNT, Relaxed);
+            self.context.excess_calls.release(GRANULE_BYTES);
         }
     }
-}
 
-impl Task for CallQueue {
-    fn run(self: Arc<Self>) {
+    /// Submits the scheduled job again once it may start. Its wait counts as one for a thread.
+    #[cold]
+    fn defer_job(self: Arc<Self>) {
+        self.state.lock().connections.release_bound();
+        self.generation.get_runtime().handle.clone().spawn(async move {
+            let permit = self.generation.wait_for_start().await;
+            let job = Arc::new(ReleasedJob { queue: self.clone(), permit: Mutex::new(permit) });
+            self.context.executor.submit(job, self.affinity, Default::default());
+        });
+    }
+
+    #[inline]
+    fn run_job(self: Arc<Self>) {
         let mut state = self.state.lock();
         let job = state.scheduled_job.take().expect("a queue is submitted only with a job");
         let mut has_request_ahead = false;
@@ -483,6 +502,29 @@ impl Task for CallQueue {
             next_admission.is_some() && !has_request_ahead && executor.admit_successor();
         drop(state);
         job.run(turn);
+    }
+}
+
+/// A job that was deferred. It has no permit if its generation has stopped.
+struct ReleasedJob {
+    queue: Arc<CallQueue>,
+    permit: Mutex<Option<StartPermit>>,
+}
+
+impl Task for ReleasedJob {
+    fn run(self: Arc<Self>) {
+        let (queue, has_permit) = (self.queue.clone(), self.permit.lock().take().is_some());
+        // The jobs that were released with this one may have filled that memory again.
+        match has_permit && queue.context.backpressure.waiting_commits.is_full() {
+            true => queue.defer_job(),
+            false => queue.run_job(),
+        }
+    }
+}
+
+impl Task for CallQueue {
+    fn run(self: Arc<Self>) {
+        if self.must_defer() { self.defer_job() } else { self.run_job() }
     }
 
     fn prefetch(&self) {

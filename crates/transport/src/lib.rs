@@ -18,6 +18,7 @@ mod frame_rate;
 mod greeting;
 mod handshake_rate;
 mod identity;
+mod idle_restart;
 mod latency;
 mod link;
 mod listen;

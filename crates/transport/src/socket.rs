@@ -15,6 +15,7 @@ use tokio::runtime::Handle;
 
 use crate::activity::Activity;
 use crate::congestion::CongestionSampler;
+use crate::idle_restart::IdleRestart;
 
 /// rustls reads 4 KiB at a time, which without a buffer is one system call each.
 const READ_BUFFER_BYTES: usize = 128 << 10;
@@ -45,7 +46,7 @@ pub(crate) fn configure_socket(stream: TcpStream) -> io::Result<Socket> {
     sockopt::set_tcp_user_timeout(&stream, USER_TIMEOUT_MS)?;
     Ok(BufReader::with_capacity(
         READ_BUFFER_BYTES,
-        CountedStream { stream, activity: Arc::default(), congestion: None },
+        CountedStream { stream, activity: Arc::default(), congestion: None, idle_restart: None },
     ))
 }
 
@@ -71,6 +72,7 @@ pub(crate) struct CountedStream {
     pub activity: Arc<Activity>,
     /// Present on a client.
     congestion: Option<CongestionSampler>,
+    idle_restart: Option<IdleRestart>,
 }
 
 impl CountedStream {
@@ -84,6 +86,7 @@ impl CountedStream {
     /// Starts the measurements that only a client needs.
     pub fn mark_as_client(&mut self) {
         self.congestion = Some(CongestionSampler::default());
+        self.idle_restart = IdleRestart::new(self.stream.as_fd());
         self.publish_descriptor();
     }
 
@@ -94,9 +97,10 @@ impl CountedStream {
 
     fn record_output(&mut self) {
         self.activity.record_output();
-        if let Some(sampler) = &mut self.congestion
-            && let Some(interval) = sampler.sample_interval(self.stream.as_fd(), Instant::now())
-        {
+        let Some(sampler) = &mut self.congestion else { return };
+        let (socket, now) = (self.stream.as_fd(), Instant::now());
+        self.idle_restart.iter_mut().for_each(|restart| restart.prepare_write(socket, now));
+        if let Some(interval) = sampler.sample_interval(socket, now) {
             let interval_us = interval.as_micros() as u32;
             self.activity.congestion_interval_us.store(interval_us, Ordering::Relaxed);
         }

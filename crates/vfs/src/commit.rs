@@ -5,13 +5,15 @@ use std::panic::{AssertUnwindSafe, catch_unwind};
 
 use pagegate_host::cache::PageCache;
 use pagegate_host::{
-    CallTiming, Error, LocalGeneration, Reservation, StopReason, compute_commit_charge,
+    CallTiming, Error, LocalGeneration, MemoryCharge, Reservation, StopReason, compute_commit_charge,
 };
 use pagegate_protocol::WakeTime;
 
 use crate::staging::Staging;
 
 const MAX_REUSED_PATCH_BYTES: usize = 64 << 10;
+/// What a commit that waits for the backlog holds beside its patches: its task, its timer and its call.
+const WAITING_OVERHEAD_BYTES: usize = 2 << 10;
 
 thread_local! {
     static SPARE_PATCHES: Cell<Vec<u8>> = const { Cell::new(Vec::new()) };
@@ -73,13 +75,28 @@ impl Drop for EncodedPatches {
 /// Changes that SQLite has committed, and that nobody else can see yet. Dropping it discards them.
 /// No other commit of the generation is published while it exists.
 pub struct PendingCommit {
-    pub(crate) staging: Box<Staging>,
-    pub(crate) patches: EncodedPatches,
+    staging: Box<Staging>,
+    patches: EncodedPatches,
+    /// Present if it has to wait for the backlog. It then keeps only its patches.
+    waiting_charge: Option<MemoryCharge>,
     /// The database's wake time, if the commit may change it.
     pub(crate) wake_time: Option<Option<WakeTime>>,
 }
 
 impl PendingCommit {
+    pub(crate) fn new(
+        mut staging: Box<Staging>,
+        mut patches: EncodedPatches,
+        generation: &LocalGeneration,
+    ) -> Self {
+        let waiting_charge = patches.reservation.is_none().then(|| {
+            staging.release_pages();
+            patches.bytes.shrink_to_fit();
+            generation.charge_waiting_commit(patches.bytes.len() + WAITING_OVERHEAD_BYTES)
+        });
+        Self { staging, patches, waiting_charge, wake_time: None }
+    }
+
     /// Returns whether its backlog is reserved.
     pub fn is_reserved(&self) -> bool {
         self.patches.reservation.is_some()
@@ -90,6 +107,7 @@ impl PendingCommit {
         if !self.is_reserved() {
             self.patches.reservation =
                 generation.reserve_backlog(self.patches.get_charge()).await?;
+            self.waiting_charge.take_if(|_| self.patches.reservation.is_some());
         }
         Ok(self.is_reserved())
     }
@@ -100,7 +118,7 @@ impl PendingCommit {
         generation: &LocalGeneration,
         timing: CallTiming,
     ) -> Result<u64, StopReason> {
-        let Self { staging, mut patches, wake_time } = self;
+        let Self { staging, mut patches, wake_time, .. } = self;
         let timing = timing.with_wake_time_change(wake_time);
         let result = patches
             .publish(generation, timing, |cache, patches| staging.apply_patches(cache, patches));

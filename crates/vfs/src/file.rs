@@ -397,7 +397,7 @@ impl DatabaseFile {
             return Ok(None);
         }
         self.change_counter.cached_commit = None;
-        Ok(Some(PendingCommit { staging, patches, wake_time: None }))
+        Ok(Some(PendingCommit::new(staging, patches, self.get_generation())))
     }
 
     /// Records that the result of [`Self::take_commit`] is now the generation's last commit.

@@ -50,11 +50,30 @@ pub fn plan_read_ahead(
     let header = header.and_then(|page| page.first_chunk().map(SqliteHeader));
     let header = header.filter(|header| header.get_page_size() == PAGE_SIZE);
     let freelist_trunk = header.and_then(SqliteHeader::get_freelist_trunk);
-    let siblings = header.and_then(|_| find_siblings(cache, page_index, limit / 4));
+    // The pages that a scan has passed may have been evicted, and it does not return to them.
+    let is_scan = |previous: Option<u32>, next: Option<u32>| {
+        miss_count > 0
+            && previous.is_some_and(|index| cache.peek_page(index).is_some())
+            && next.is_none_or(|index| cache.needs_fetch(index))
+    };
+    let (left, right) = header.and_then(|_| find_siblings(cache, page_index)).unwrap_or_default();
+    let neighbors = match (left.first().copied(), right.first().copied()) {
+        (None, _) if page_index > 0 => (Some(page_index - 1), Some(page_index + 1)),
+        siblings => siblings,
+    };
+    let (left_count, right_count, preceding_count) = match neighbors {
+        (previous, next) if is_scan(previous, next) => (0, limit, 0),
+        (previous, next) if is_scan(next, previous) => (limit, 0, limit / 8),
+        _ => (limit / 4, limit / 4, limit / 8),
+    };
+    let siblings = (0..left.len().max(right.len())).flat_map(|distance| {
+        let right = right.get(distance).filter(|_| distance < right_count);
+        right.into_iter().chain(left.get(distance).filter(|_| distance < left_count)).copied()
+    });
     let candidates = std::iter::once(page_index)
         .chain(freelist_trunk)
-        .chain(siblings.into_iter().flatten())
-        .chain((0..page_index).rev().take(limit / 8))
+        .chain(siblings)
+        .chain((0..page_index).rev().take(preceding_count))
         .chain(page_index..count_pages(cache.get_file_size()))
         .chain((0..page_index).rev());
     let mut chosen = FxHashSet::default();
@@ -64,15 +83,13 @@ pub fn plan_read_ahead(
         .collect()
 }
 
-/// Returns up to `count` siblings on each side of `page_index`, the nearest first, if its
-/// parent is in memory.
-fn find_siblings(cache: &PageCache, page_index: u32, count: usize) -> Option<Vec<u32>> {
+/// Returns the left and the right siblings of `page_index`, the nearest first, if its parent is in memory.
+fn find_siblings(cache: &PageCache, page_index: u32) -> Option<(Vec<u32>, Vec<u32>)> {
     cache.iter_resident_pages().take(MAX_SEARCHED_SLOT_COUNT).find_map(|page| {
         let position = iter_children(page).position(|child| child == page_index)?;
-        let children: Vec<_> = iter_children(page).collect();
-        let positions = (1..=count)
-            .flat_map(|distance| [Some(position + distance), position.checked_sub(distance)]);
-        Some(positions.filter_map(|position| children.get(position?).copied()).collect())
+        let mut left: Vec<_> = iter_children(page).take(position).collect();
+        left.reverse();
+        Some((left, iter_children(page).skip(position + 1).collect()))
     })
 }
 

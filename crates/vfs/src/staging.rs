@@ -243,11 +243,19 @@ impl Staging {
         self.pages.get(&page_index).map_or(&ZERO_PAGE, |page| &page.bytes)
     }
 
+    /// Frees the pages of a transaction whose patches are encoded. Only [`Self::apply_patches`] follows.
+    pub fn release_pages(&mut self) {
+        (self.pages, self.undo_pages, self.spare_pages, self.sorted_indexes) = Default::default();
+    }
+
     /// Applies the transaction, whose patch list is `patches`, to `cache`.
     pub fn apply_patches(&self, cache: &mut PageCache, patches: &[u8]) {
         cache.begin_commit(count_pages(self.kept_size), self.file_size);
         for patch in patch::iter_patches(patches) {
-            cache.write_page(&patch, self.get_result(patch.page_index));
+            match self.pages.get(&patch.page_index) {
+                Some(page) => cache.write_page(&patch, &page.bytes),
+                None => cache.apply_patch(&patch),
+            }
         }
     }
 }

@@ -205,3 +205,26 @@ async fn closure_may_hold_a_lock_while_it_waits_for_a_page() {
     assert_eq!(*total.lock().unwrap(), 8000);
     assert!(host.get_statistics().fetched_page_count > initial_page_count);
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn point_lookups_beyond_the_caches_fetch_at_most_two_pages_each() {
+    const ROW_COUNT: usize = 20_000;
+    const LOOKUP_COUNT: usize = 300;
+    let cluster = TestCluster::start().await;
+    let (host, mut db, items) = open_cold(&cluster, ROW_COUNT as _, |config| {
+        (config.page_cache_mib, config.local_file_limit_mib, config.prefetch_mib_per_s) = (1, 0, 0);
+    })
+    .await;
+    // The first round fills the cache.
+    let mut fetched_counts = Vec::new();
+    for round in 0..2 {
+        for index in round * LOOKUP_COUNT..(round + 1) * LOOKUP_COUNT {
+            let (id, payload) = &items[index * 7919 % ROW_COUNT];
+            let sql = format!("SELECT payload FROM item WHERE id = {id}");
+            assert_eq!(query_value::<Vec<u8>>(&mut db, &sql).await, *payload);
+        }
+        fetched_counts.push(host.get_statistics().fetched_page_count as usize);
+    }
+    let page_count = fetched_counts[1] - fetched_counts[0];
+    assert!((LOOKUP_COUNT / 2..=2 * LOOKUP_COUNT).contains(&page_count), "{page_count} pages");
+}

@@ -31,6 +31,13 @@ impl MemoryBudget {
         (self.page_limit / 4 * 3).saturating_sub(self.get_page_count())
     }
 
+    /// Returns how many pages a cache with `own_count` pages may add without evicting one.
+    pub fn count_free_pages(&self, own_count: usize) -> usize {
+        let free_count = self.page_limit.saturating_sub(self.get_page_count());
+        let share_count = self.get_fair_share().saturating_sub(own_count);
+        self.count_spare_pages().max(share_count.min(free_count))
+    }
+
     pub fn is_below_limit(&self) -> bool {
         self.get_page_count() < self.page_limit
     }

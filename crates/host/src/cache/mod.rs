@@ -30,8 +30,8 @@ pub use memory::MemoryBudget;
 pub use page_buffer::PageBuffer;
 use page_buffer::Slot;
 use page_table::{PageTable, REFERENCED, SAVED};
-use pagegate_protocol::patch::{Patch, is_interior_page};
-use pagegate_protocol::{DatabaseName, Page, count_pages, cpu_cache};
+use pagegate_protocol::patch::{Patch, ZERO_PAGE, is_interior_page};
+use pagegate_protocol::{DatabaseName, Page, compute_checksum, count_pages, cpu_cache};
 use tokio::sync::watch;
 
 /// While the cache is pinned and the local files are full, it may grow to this many pages beyond
@@ -352,6 +352,18 @@ impl PageCache {
         }
     }
 
+    /// As [`Self::write_page`], without the result. A page whose base has left this host stays absent.
+    pub fn apply_patch(&mut self, patch: &Patch<'_>) {
+        let base = if patch.is_reset { Some(&ZERO_PAGE) } else { self.get_page(patch.page_index) };
+        let Some(mut page) = base.copied() else {
+            self.local.remove(patch.page_index);
+            return self.record_loss();
+        };
+        patch.apply(&mut page);
+        assert_eq!(compute_checksum(&page), patch.checksum, "a patch does not fit its cached base");
+        self.write_page(patch, &page);
+    }
+
     /// Adds a copy of `page`, which is not in memory. The local files have that version or none.
     fn add_page(&mut self, page_index: u32, page: &Page) {
         let position = self.claim_slot(page_index);
@@ -379,6 +391,11 @@ impl PageCache {
     pub fn save_page(&mut self, page_index: u32, page: &Page, request_sequence: u64) -> bool {
         !self.accepts_fetched_page(page_index, request_sequence)
             || self.local.write(page_index, std::slice::from_ref(page))
+    }
+
+    /// Returns how many pages memory takes without an eviction.
+    pub(crate) fn count_free_pages(&self) -> usize {
+        self.budget.count_free_pages(self.table.count_pages())
     }
 
     /// Returns how many fetched pages memory can keep if the local files have no space for them.

@@ -9,6 +9,7 @@ use pagegate_replication::client::{OpenRequest, Opened, ReadRequest};
 use tokio::sync::{mpsc, oneshot};
 
 use crate::backlog::Account;
+use crate::backpressure::StoreSample;
 use crate::error::Error;
 use crate::metrics::CallTiming;
 use crate::progress::Progress;
@@ -85,6 +86,7 @@ pub(super) enum Command {
         token: u64,
         sender: Option<mpsc::UnboundedSender<RoutedReply>>,
     },
+    SampleStore(oneshot::Sender<StoreSample>),
     RefreshMap,
     PollMap,
     SweepLinks,

@@ -8,10 +8,11 @@ use crossbeam_utils::CachePadded;
 use pagegate_protocol::{NodeId, REPLICA_COUNT};
 use pagegate_transport::ConnectError;
 use parking_lot::Mutex;
-use tokio::sync::Notify;
+use tokio::sync::{Notify, oneshot};
 
 use super::command::Command;
 use super::commit_inbox::CommitInbox;
+use crate::backpressure::StoreSample;
 use crate::error::Error;
 
 /// A refused record is sent again several times in this time, so an older refusal has ended.
@@ -66,6 +67,12 @@ impl FlusherThread {
     /// Asks one node for a newer map.
     pub fn poll_map(&self) {
         self.submit(Command::PollMap);
+    }
+
+    pub async fn sample_store(&self) -> StoreSample {
+        let (sender, receiver) = oneshot::channel();
+        self.submit(Command::SampleStore(sender));
+        receiver.await.unwrap_or_default()
     }
 
     /// Closes the connections that are no longer used.

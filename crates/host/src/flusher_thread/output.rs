@@ -29,7 +29,7 @@ pub(super) struct PendingOpen {
 /// A running generation. Dropping it stops the generation, so a panic of the thread fails every waiter.
 pub(super) struct RunningSession {
     pub progress: Arc<Progress>,
-    account: Arc<Account>,
+    pub account: Arc<Account>,
     /// The pending fetches and confirmations, by token.
     responders: FxHashMap<u64, Responder<Vec<FetchedPage>>>,
     last_token: u64,

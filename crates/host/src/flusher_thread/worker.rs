@@ -18,6 +18,7 @@ use super::links::{Links, NodeEvent};
 use super::output::{Output, PendingOpen};
 use super::revocation::find_revocation;
 use super::{Batch, ClusterView, Command, FlusherConfig, FlusherThread};
+use crate::backpressure::{MAX_COUNTED_DATABASE_BYTES, STALL_DURATION, StoreSample};
 use crate::error::Error;
 use crate::metrics::CommitSampler;
 
@@ -285,6 +286,17 @@ impl Worker {
                 drop(self.routes.insert(token, sender))
             }
             Command::Route { token, sender: None } => drop(self.routes.remove(&token)),
+            Command::SampleStore(sender) => {
+                let round_trip = client.find_round_trip().unwrap_or_default();
+                let uncounted_bytes = client.iter_active_sessions().filter_map(|session| {
+                    let bytes = output.sessions.get(&session)?.account.get_used_bytes();
+                    Some(match client.has_timed_out(session, STALL_DURATION + 2 * round_trip, now) {
+                        true => bytes,
+                        false => bytes.saturating_sub(MAX_COUNTED_DATABASE_BYTES),
+                    })
+                });
+                _ = sender.send(StoreSample { round_trip, uncounted_bytes: uncounted_bytes.sum() });
+            }
             Command::RefreshMap => client.refresh_map(now, output),
             Command::SweepLinks => {
                 output.links.close_unused(&client.list_used_nodes());

@@ -517,6 +517,13 @@ impl Client {
         self.sessions.get(&id)?.get_flusher().map(Flusher::get_committed_sequence)
     }
 
+    /// Returns whether the commits of a session have made no progress for `timeout`, without their wait
+    /// for the credit of a node that makes progress.
+    pub fn has_timed_out(&self, id: SessionId, timeout: Duration, now: Duration) -> bool {
+        let flusher = self.sessions.get(&id).and_then(|session| session.get_flusher());
+        flusher.is_some_and(|flusher| flusher.has_timed_out(timeout, now))
+    }
+
     /// Returns the index of the last record that an open session has sealed.
     pub fn get_sent_index(&self, id: SessionId) -> Option<u64> {
         self.sessions.get(&id)?.get_flusher().map(Flusher::get_sealed_index)

@@ -3,6 +3,7 @@
 
 mod authorizer;
 mod configuration;
+mod heap_usage;
 mod hooks;
 mod in_place;
 mod keyword;

@@ -30,6 +30,7 @@ use rusqlite::config::DbConfig;
 use rusqlite::{Connection, ErrorCode, Statement, ffi};
 
 use super::configuration::open_connection;
+use super::heap_usage::HeapUsage;
 use super::in_place::access_pages;
 use super::locking::{allows_exclusive_lock, set_locking};
 use super::planner::{can_mark_all_tables, connect_rtrees};
@@ -83,6 +84,7 @@ pub struct SqlConnection {
     declared: DeclaredState,
     /// Whether it keeps nothing of a database but what the `SchemaKey` covers.
     is_shareable: bool,
+    heap_usage: HeapUsage,
 }
 
 /// These borrow the connection.
@@ -126,6 +128,7 @@ impl SqlConnection {
                 state,
                 declared,
                 is_shareable,
+                heap_usage: HeapUsage::default(),
             })),
             Err(error) => {
                 // SAFETY: the pointer came from a `Box`, and nothing borrows it any longer.
@@ -492,7 +495,11 @@ impl SqlConnection {
             return state.reuse.get();
         }
         debug_assert!(state.iter_running_statements().next().is_none());
-        state.file.borrow_mut().unbind();
+        // SAFETY: it is freed only in `drop`.
+        let (connection, mut file) = (unsafe { self.connection.as_ref() }, state.file.borrow_mut());
+        self.heap_usage.record_call(connection, || file.get_generation().get_sqlite_memory());
+        file.unbind();
+        drop(file);
         if state.cache_flush.take() != CacheFlush::Never {
             self.clear_statements();
         }
@@ -506,9 +513,17 @@ impl SqlConnection {
     }
 
     /// Frees the cached statements, and SQLite's cached pages.
-    pub fn release_memory(&self) {
+    pub fn release_memory(&mut self) {
         self.clear_statements();
-        let _ = self.get_connection().release_memory();
+        // SAFETY: it is freed only in `drop`.
+        let connection = unsafe { self.connection.as_ref() };
+        let _ = connection.release_memory();
+        self.heap_usage.record_release(connection);
+    }
+
+    /// Returns whether the host's connections have filled their share of `memory_mib`.
+    pub fn is_heap_budget_full(&self) -> bool {
+        self.heap_usage.is_budget_full()
     }
 }
 
