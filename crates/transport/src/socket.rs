@@ -95,6 +95,11 @@ impl CountedStream {
         *self.activity.descriptor.lock() = Some(self.stream.as_raw_fd());
     }
 
+    fn count_written(&mut self, byte_count: usize) -> usize {
+        self.idle_restart.iter_mut().for_each(|restart| restart.burst_bytes += byte_count);
+        add_wire_bytes(byte_count)
+    }
+
     fn record_output(&mut self) {
         self.activity.record_output();
         let Some(sampler) = &mut self.congestion else { return };
@@ -142,7 +147,7 @@ impl AsyncWrite for CountedStream {
         bytes: &[u8],
     ) -> Poll<io::Result<usize>> {
         self.record_output();
-        Pin::new(&mut self.stream).poll_write(context, bytes).map_ok(add_wire_bytes)
+        Pin::new(&mut self.stream).poll_write(context, bytes).map_ok(|count| self.count_written(count))
     }
 
     fn poll_write_vectored(
@@ -151,7 +156,8 @@ impl AsyncWrite for CountedStream {
         slices: &[IoSlice<'_>],
     ) -> Poll<io::Result<usize>> {
         self.record_output();
-        Pin::new(&mut self.stream).poll_write_vectored(context, slices).map_ok(add_wire_bytes)
+        let result = Pin::new(&mut self.stream).poll_write_vectored(context, slices);
+        result.map_ok(|count| self.count_written(count))
     }
 
     fn is_write_vectored(&self) -> bool {

@@ -9,6 +9,7 @@ mod failed_calls;
 mod files;
 mod handlers;
 mod lifecycle;
+mod memory;
 mod overload;
 mod pages;
 mod prefetches;
