@@ -337,6 +337,9 @@ impl PageCache {
         if patch.page_index == 0 {
             self.first_page = self.first_page.take().and_then(|first_page| first_page.update(page));
         }
+        if patch.is_reset {
+            self.local.record_reset(patch.page_index);
+        }
         match self.table.find_slot_mut(patch.page_index) {
             Some(slot) => {
                 patch.apply(slot.get_page_mut().expect(LENT_PAGE));
