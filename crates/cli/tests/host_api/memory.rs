@@ -168,6 +168,8 @@ async fn large_commits_beyond_the_rate_of_the_store_are_refused_before_the_backl
         statistics.refusal_count > 0 && statistics.backlog_bytes > 12 << 20
     })
     .await;
+    // `database_backlog_mib` alone would allow 256 MiB.
+    assert!(host.get_statistics().peak_backlog_bytes < 128 << 20);
     run_durably(&mut quiet, "INSERT INTO log VALUES (1)").await;
     cluster.inject_fault(None, Fault::SetLatency(Latency::default())).await;
     for call in calls {
