@@ -206,7 +206,8 @@ impl LimitEstimator {
     }
 
     fn compute_limit(&self, store: StoreSample, max_delay: Duration) -> usize {
-        let ((start, start_bytes), (now, flushed_bytes)) = (self.samples[0], self.get_last_sample());
+        let ((start, start_bytes), (now, flushed_bytes)) =
+            (self.samples[0], self.get_last_sample());
         if now - self.progress_time >= STALL_DURATION + 2 * store.round_trip {
             return usize::MAX;
         }

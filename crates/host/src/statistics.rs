@@ -40,7 +40,8 @@ pub struct HostStatistics {
 impl Host {
     /// Returns the current resource use. The cost is proportional to the number of open databases.
     pub fn get_statistics(&self) -> HostStatistics {
-        let StoreClient { backlog, backpressure, sqlite_memory, metrics, .. } = &*self.context.store;
+        let StoreClient { backlog, backpressure, sqlite_memory, metrics, .. } =
+            &*self.context.store;
         let generations = self.context.registry.list_generations(None);
         let unflushed_bytes =
             generations.iter().map(|generation| generation.writer.account.get_used_bytes());

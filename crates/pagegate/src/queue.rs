@@ -15,8 +15,8 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
 
 use pagegate_host::{
-    Backpressure, CoveredFailures, Error, Executor, GenerationOwner, Host, LocalGeneration, MemoryCounter, ProcessMarker, StartPermit, StopReason,
-    Task, TicketId, TicketKind,
+    Backpressure, CoveredFailures, Error, Executor, GenerationOwner, Host, LocalGeneration,
+    MemoryCounter, ProcessMarker, StartPermit, StopReason, Task, TicketId, TicketKind,
 };
 use pagegate_protocol::cpu_cache::AddressRange;
 use pagegate_vfs::ConnectionSetup;

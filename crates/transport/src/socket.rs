@@ -147,7 +147,9 @@ impl AsyncWrite for CountedStream {
         bytes: &[u8],
     ) -> Poll<io::Result<usize>> {
         self.record_output();
-        Pin::new(&mut self.stream).poll_write(context, bytes).map_ok(|count| self.count_written(count))
+        Pin::new(&mut self.stream)
+            .poll_write(context, bytes)
+            .map_ok(|count| self.count_written(count))
     }
 
     fn poll_write_vectored(

@@ -5,7 +5,8 @@ use std::panic::{AssertUnwindSafe, catch_unwind};
 
 use pagegate_host::cache::PageCache;
 use pagegate_host::{
-    CallTiming, Error, LocalGeneration, MemoryCharge, Reservation, StopReason, compute_commit_charge,
+    CallTiming, Error, LocalGeneration, MemoryCharge, Reservation, StopReason,
+    compute_commit_charge,
 };
 use pagegate_protocol::WakeTime;
 

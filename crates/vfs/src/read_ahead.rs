@@ -44,8 +44,9 @@ pub fn plan_read_ahead(
     miss_count: u32,
     max_count: usize,
 ) -> Vec<u32> {
-    let max_count = max_count.min(MAX_READ_AHEAD_PAGE_COUNT);
-    let limit = (MIN_READ_AHEAD_PAGE_COUNT << (2 * miss_count.min(8))).min(max_count);
+    let full_count =
+        (MIN_READ_AHEAD_PAGE_COUNT << (2 * miss_count.min(8))).min(MAX_READ_AHEAD_PAGE_COUNT);
+    let limit = full_count.min(max_count);
     let header = cache.peek_page(0);
     let header = header.and_then(|page| page.first_chunk().map(SqliteHeader));
     let header = header.filter(|header| header.get_page_size() == PAGE_SIZE);
@@ -63,7 +64,7 @@ pub fn plan_read_ahead(
     };
     let (left_count, right_count, preceding_count) = match neighbors {
         (previous, next) if is_scan(previous, next) => (0, limit, 0),
-        (previous, next) if is_scan(next, previous) => (limit, 0, limit / 8),
+        (previous, next) if is_scan(next, previous) => (limit, 0, limit),
         _ => (limit / 4, limit / 4, limit / 8),
     };
     let siblings = (0..left.len().max(right.len())).flat_map(|distance| {
@@ -77,8 +78,13 @@ pub fn plan_read_ahead(
         .chain(page_index..count_pages(cache.get_file_size()))
         .chain((0..page_index).rev());
     let mut chosen = FxHashSet::default();
+    // In a full cache the fetched pages evict the present candidates. If each of those misses then
+    // fetched `limit` further pages, they would evict each other before the scan reaches them.
+    let candidate_count = if limit < full_count { limit } else { usize::MAX };
     candidates
-        .filter(|index| cache.needs_fetch(*index) && chosen.insert(*index))
+        .filter(|index| chosen.insert(*index))
+        .take(candidate_count)
+        .filter(|index| cache.needs_fetch(*index))
         .take(limit)
         .collect()
 }

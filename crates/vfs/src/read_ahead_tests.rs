@@ -42,6 +42,16 @@ fn read_ahead_includes_the_freelist_trunk_and_scattered_siblings() {
 }
 
 #[test]
+fn limited_read_ahead_of_a_scan_neither_returns_nor_passes_its_window() {
+    let mut cache = create_cache();
+    for page_index in (499..500).chain(502..515) {
+        cache.install_page(page_index, &[0; PAGE_SIZE], 0);
+    }
+    assert_eq!(plan_read_ahead(&cache, 500, 3, 18), [500, 501, 515, 516, 517]);
+    assert_eq!(plan_read_ahead(&cache, 498, 3, 4), [498, 497, 496, 495]);
+}
+
+#[test]
 fn read_ahead_accepts_arbitrary_pages() {
     use rand::{RngExt, SeedableRng};
 

@@ -37,7 +37,8 @@ async fn commits_that_wait_for_the_backlog_stay_within_the_budget() {
         .await;
     let rooms = create_rooms(&host, 200, 120).await;
     cluster.inject_fault(None, Fault::Stall(UNTIL_CLEARED)).await;
-    let sql = "UPDATE item SET payload = unhex(hex(substr(payload, 1, 300)) || hex(randomblob(700)))";
+    let sql =
+        "UPDATE item SET payload = unhex(hex(substr(payload, 1, 300)) || hex(randomblob(700)))";
     let calls: Vec<_> = rooms.iter().map(|db| submit_sql(db, sql)).collect();
     let get_waiting_bytes = || host.get_statistics().waiting_commit_bytes;
     wait_until("the memory is full", async || get_waiting_bytes() >= WAITING_LIMIT_BYTES).await;
@@ -174,7 +175,10 @@ async fn large_commits_beyond_the_rate_of_the_store_are_refused_before_the_backl
     cluster.inject_fault(None, Fault::SetLatency(Latency::default())).await;
     for call in calls {
         let result = call.durable().await;
-        assert!(matches!(result, Ok(()) | Err(CallError::NotApplied(Error::Refused))), "{result:?}");
+        assert!(
+            matches!(result, Ok(()) | Err(CallError::NotApplied(Error::Refused))),
+            "{result:?}"
+        );
     }
 }
 

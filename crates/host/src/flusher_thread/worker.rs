@@ -290,10 +290,12 @@ impl Worker {
                 let round_trip = client.find_round_trip().unwrap_or_default();
                 let uncounted_bytes = client.iter_active_sessions().filter_map(|session| {
                     let bytes = output.sessions.get(&session)?.account.get_used_bytes();
-                    Some(match client.has_timed_out(session, STALL_DURATION + 2 * round_trip, now) {
-                        true => bytes,
-                        false => bytes.saturating_sub(MAX_COUNTED_DATABASE_BYTES),
-                    })
+                    Some(
+                        match client.has_timed_out(session, STALL_DURATION + 2 * round_trip, now) {
+                            true => bytes,
+                            false => bytes.saturating_sub(MAX_COUNTED_DATABASE_BYTES),
+                        },
+                    )
                 });
                 _ = sender.send(StoreSample { round_trip, uncounted_bytes: uncounted_bytes.sum() });
             }
