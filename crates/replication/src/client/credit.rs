@@ -89,6 +89,26 @@ struct CreditRequest {
     unanswered_bytes: [usize; 2],
 }
 
+impl CreditRequest {
+    /// Returns the part of `sample` that the limit of `class` answers for. Commits tolerate a longer
+    /// queue than bulk data. If their share of it counted, they would hold the limit of bulk data at its
+    /// minimum, and a busy database that had once fallen behind would stay behind.
+    fn compute_class_round_trip(
+        &self,
+        class: TrafficClass,
+        sample: Duration,
+        base_round_trip: Duration,
+    ) -> Duration {
+        let [commit_bytes, bulk_bytes] = self.unanswered_bytes;
+        let commit_share = commit_bytes as f64 / (commit_bytes + bulk_bytes).max(1) as f64;
+        let queue_delay = sample.saturating_sub(base_round_trip);
+        match class {
+            TrafficClass::Commit => sample,
+            TrafficClass::Bulk => sample.saturating_sub(queue_delay.mul_f64(commit_share)),
+        }
+    }
+}
+
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub(super) struct Credits {
     classes: [ClassCredit; 2],
@@ -218,6 +238,7 @@ impl Credits {
             let (used_bytes, limit_bytes) =
                 (request.unanswered_bytes[class as usize], credit.limit_bytes);
             let target = self.base_round_trip + class.get_tolerated_delay(self.base_round_trip);
+            let sample = request.compute_class_round_trip(class, sample, self.base_round_trip);
             let ideal_bytes = (used_bytes as f64 * target.div_duration_f64(sample)) as usize;
             let min_bytes = class.get_min_unit_count() * self.unit_bytes;
             let next_bytes = if sample <= target && used_bytes >= limit_bytes / 4 {
@@ -310,6 +331,32 @@ mod tests {
             }
         }
         (sent_bytes as f64 / bytes_per_s, longest)
+    }
+
+    /// The node is fast, and each reply is 50 ms late for a reason that less bulk data would not end.
+    #[test]
+    fn bulk_data_keeps_a_share_beside_commits_with_a_long_round_trip() {
+        const COMMIT_BYTES_PER_MS: usize = 64 << 10;
+        let (mut credits, mut replies) = (Credits::new(64 << 10, 256 << 20), VecDeque::new());
+        let sequence = credits.start_request(Duration::ZERO);
+        credits.handle_reply(sequence, 32, LATENCY);
+        let mut bulk_bytes = 0;
+        for time_ms in 25..5000 {
+            let now = Duration::from_millis(time_ms);
+            while let Some((_, sequence)) = replies.pop_front_if(|(due, _)| now >= *due) {
+                credits.handle_reply(sequence, 32, now);
+            }
+            let mut needs_request = credits.charge(TrafficClass::Commit, COMMIT_BYTES_PER_MS, now);
+            while credits.has_credit(TrafficClass::Bulk) {
+                bulk_bytes += if time_ms >= 4000 { CHUNK_BYTES } else { 0 };
+                needs_request |= credits.charge(TrafficClass::Bulk, CHUNK_BYTES, now);
+            }
+            if needs_request {
+                replies.push_back((now + 3 * LATENCY, credits.start_request(now)));
+            }
+        }
+        let commit_bytes = 1000 * COMMIT_BYTES_PER_MS;
+        assert!((commit_bytes / 2..2 * commit_bytes).contains(&bulk_bytes), "{bulk_bytes} bytes");
     }
 
     #[test]
