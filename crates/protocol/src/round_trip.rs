@@ -3,7 +3,6 @@
 
 use std::time::Duration;
 
-const MIN_TIMEOUT: Duration = Duration::from_millis(250);
 const MAX_TIMEOUT: Duration = Duration::from_secs(8);
 
 /// The smoothed round trip to one node and its mean deviation, as TCP computes them (RFC 6298).
@@ -15,6 +14,9 @@ pub struct RoundTrip {
 }
 
 impl RoundTrip {
+    /// The least result of [`Self::get_timeout`].
+    pub const MIN_TIMEOUT: Duration = Duration::from_millis(250);
+
     /// A sample counts as at most twice the timeout, so one pause of either side has little effect.
     pub fn add_sample(&mut self, sample: Duration) {
         let sample = sample.min(2 * self.get_timeout());
@@ -29,7 +31,7 @@ impl RoundTrip {
 
     /// Returns the time after which a reply is overdue.
     pub fn get_timeout(&self) -> Duration {
-        (2 * self.get_smoothed() + 4 * self.deviation).clamp(MIN_TIMEOUT, MAX_TIMEOUT)
+        (2 * self.get_smoothed() + 4 * self.deviation).clamp(Self::MIN_TIMEOUT, MAX_TIMEOUT)
     }
 }
 

@@ -14,14 +14,17 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use pagegate_protocol::{
-    Ack, Generation, NodeId, Position, Record, RecordKind, Request, SLOT_COUNT, SessionId, WakeTime,
+    Ack, Generation, NodeId, Position, Record, RecordKind, Request, RoundTrip, SLOT_COUNT,
+    SessionId, WakeTime,
 };
 
 use super::connections::Connection;
 use super::credit::TrafficClass;
+use super::map_refresh::STALL_INTERVAL;
 use super::pending::{PendingRecord, PendingRecords};
 use super::route::Route;
 use super::stream::Stream;
+use super::tick_schedule::Timer;
 use super::unsealed::{Batch, MAX_COPIED_CHUNK_COUNT, UnsealedCommits};
 use super::window::Window;
 use super::{ClientOutput, StopReason};
@@ -40,6 +43,10 @@ const TURN_BYTES: usize = 32 << 10;
 /// How long a commit waits for the queue of a node that a quorum needs. Older records then arrive sooner
 /// from a peer, which merges them.
 const MAX_QUEUE_WAIT: Duration = Duration::from_millis(500);
+/// No tick acts on a shorter stall, apart from one that exceeds `durability_timeout`.
+const MIN_STALL_DURATION: Duration = RoundTrip::MIN_TIMEOUT;
+const _: () = assert!(MIN_STALL_DURATION.as_nanos() <= MAX_QUEUE_WAIT.as_nanos());
+const _: () = assert!(MIN_STALL_DURATION.as_nanos() <= STALL_INTERVAL.as_nanos());
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 enum Phase {
@@ -155,8 +162,18 @@ impl Flusher {
         !self.unsealed.is_empty() || self.phase == Phase::Closing
     }
 
-    pub fn is_idle(&self) -> bool {
-        !self.has_pending() && self.declared_index == self.get_flushed().index
+    /// Returns the first time at which a tick can have an effect.
+    #[inline]
+    pub fn find_timer(&self, durability_timeout: Duration) -> Timer {
+        if self.is_paced {
+            Timer::EachTick
+        } else if self.has_pending() {
+            Timer::Stall(self.last_progress + MIN_STALL_DURATION.min(durability_timeout))
+        } else if self.declared_index != self.get_flushed().index {
+            Timer::Declaration(self.last_progress + DECLARE_DELAY)
+        } else {
+            Timer::Idle
+        }
     }
 
     /// Returns the backlog bytes released since the last call.

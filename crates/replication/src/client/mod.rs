@@ -15,6 +15,7 @@ mod route;
 mod session;
 mod silent_nodes;
 mod stream;
+mod tick_schedule;
 mod unsealed;
 mod window;
 
@@ -39,6 +40,7 @@ pub(crate) use self::reads::verify_pages;
 use self::route::Route;
 use self::session::{Flow, Session};
 use self::silent_nodes::SilentNodes;
+use self::tick_schedule::{TickSchedule, Timer};
 use self::window::Window;
 use crate::instrumentation::{Bug, has_bug};
 use crate::sorted_map::SortedMap;
@@ -53,8 +55,9 @@ pub struct Client {
     silent_nodes: SilentNodes,
     window: Window,
     sessions: SortedMap<SessionId, Box<Session>>,
-    /// The sessions that need ticks, and those with records for the next flush.
-    active: Vec<SessionId>,
+    /// The sessions that need ticks.
+    active: TickSchedule,
+    /// The sessions with records for the next flush.
     dirty: Vec<SessionId>,
 }
 
@@ -85,10 +88,8 @@ impl Client {
         let Some(session) = self.sessions.get_mut(&id) else { return };
         match step(session, &mut self.window, output) {
             Flow::Continue(()) => {
-                if !session.is_active && !session.is_idle() {
-                    session.is_active = true;
-                    self.active.push(id);
-                }
+                let required_timer = session.find_timer(self.window.options.durability_timeout);
+                self.active.advance_timer(id, &mut session.timer, required_timer);
                 if !session.is_dirty
                     && session.get_flusher().is_some_and(|flusher| flusher.is_paced)
                 {
@@ -98,6 +99,7 @@ impl Client {
             }
             Flow::Break(event) => {
                 if !has_bug(Bug::ResolveAfterStop) {
+                    self.active.remove_timer(id, session.timer);
                     self.sessions.remove(&id);
                 }
                 output.emit(id, event);
@@ -311,6 +313,7 @@ impl Client {
     /// Declares the durable head and ends the session at once, without an event.
     pub fn close(&mut self, id: SessionId, now: Duration, output: &mut impl ClientOutput) {
         let Some(mut session) = self.sessions.remove(&id) else { return };
+        self.active.remove_timer(id, session.timer);
         if let Some(flusher) = session.get_flusher_mut() {
             flusher.declare_durable(&mut self.window, now, output);
         }
@@ -468,11 +471,11 @@ impl Client {
     /// Drives retries and timeouts; see [`TICK_INTERVAL`].
     pub fn tick(&mut self, now: Duration, output: &mut impl ClientOutput) {
         let mut stalled_ids = Vec::new();
-        for ids in std::mem::take(&mut self.active).chunks(PREFETCH_COUNT) {
+        for ids in self.active.take_due_sessions(now).chunks(PREFETCH_COUNT) {
             self.prefetch_session_fields(ids.iter().copied());
             for id in ids {
                 self.update(*id, output, |session, window, output| {
-                    session.is_active = false;
+                    session.timer = Timer::Idle;
                     stalled_ids.extend(session.detect_stall(now).then_some(*id));
                     session.tick(window, now, output)
                 });
@@ -499,9 +502,9 @@ impl Client {
             && !self.window.connections.has_waiters()
     }
 
-    /// Iterates over the sessions that need ticks, which include all with pending commits.
+    /// Iterates over the sessions with recent work, which include all with pending commits.
     pub fn iter_active_sessions(&self) -> impl Iterator<Item = SessionId> {
-        self.active.iter().copied()
+        self.active.iter_busy_sessions()
     }
 
     /// Returns the nodes of all sessions.

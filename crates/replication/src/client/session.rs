@@ -11,6 +11,7 @@ use super::opener::{HOT_PAGES_TOKEN, OpenStep, Opener, PromiseVote};
 use super::read_scheduler::ReadId;
 use super::reads::{Reads, verify_pages};
 use super::route::Route;
+use super::tick_schedule::Timer;
 use super::window::Window;
 use super::{ClientOutput, Event, StopReason};
 use crate::instrumentation::{Bug, count_branch, has_bug};
@@ -28,8 +29,9 @@ pub(super) struct Session {
     pub reads: Reads,
     /// The first of the consecutive ticks at which an open or a read was in progress.
     waiting_since: Option<Duration>,
-    /// Whether the client's lists of sessions to tick and to flush contain this one.
-    pub is_active: bool,
+    /// Its entry in the client's schedule of ticks.
+    pub timer: Timer,
+    /// Whether the client's list of sessions to flush contains this one.
     pub is_dirty: bool,
 }
 
@@ -42,7 +44,7 @@ impl Session {
             flusher: None,
             reads: Reads::default(),
             waiting_since: None,
-            is_active: false,
+            timer: Timer::Idle,
             is_dirty: false,
         }
     }
@@ -56,8 +58,13 @@ impl Session {
         self.flusher.as_mut().filter(|_| self.opener.is_none())
     }
 
-    pub fn is_idle(&self) -> bool {
-        self.get_flusher().is_some_and(Flusher::is_idle) && self.reads.is_empty()
+    /// Returns when the session needs its next tick.
+    #[inline]
+    pub fn find_timer(&self, durability_timeout: Duration) -> Timer {
+        match self.get_flusher() {
+            Some(flusher) if self.reads.is_empty() => flusher.find_timer(durability_timeout),
+            _ => Timer::EachTick,
+        }
     }
 
     pub fn get_route(&self) -> Route {
