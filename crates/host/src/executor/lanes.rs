@@ -31,9 +31,6 @@ const MAX_IDLE_WAIT: Duration = Duration::from_micros(400);
 /// That time until the thread has made a commit, which tells it the round trip.
 const INITIAL_IDLE_WAIT: Duration = Duration::from_micros(150);
 
-/// How long a thread sleeps between two tasks after [`request_pause`].
-const PAUSE_DURATION: Duration = Duration::from_millis(1);
-
 /// How long a thread without a lane is kept.
 const SPARE_TIMEOUT: Duration = Duration::from_secs(10);
 
@@ -126,13 +123,6 @@ struct Assignment {
 thread_local! {
     static ASSIGNMENT: RefCell<Option<Assignment>> = const { RefCell::new(None) };
     static IDLE_WAIT: Cell<Duration> = const { Cell::new(INITIAL_IDLE_WAIT) };
-    static IS_PAUSE_REQUESTED: Cell<bool> = const { Cell::new(false) };
-}
-
-/// Makes a library thread leave its core to others before it takes the next task from its lane.
-#[cold]
-pub(crate) fn request_pause() {
-    IS_PAUSE_REQUESTED.set(true);
 }
 
 /// Sets the delay that this thread may add to a task by sleeping without work, up to a limit.
@@ -379,9 +369,6 @@ impl Lanes {
         let lane = &self.lanes[lane_index];
         if let Some(successor) = lane.current.successor.lock().take() {
             return Some(successor.task);
-        }
-        if IS_PAUSE_REQUESTED.take() {
-            std::thread::sleep(PAUSE_DURATION);
         }
         let mut queue = lane.queue.lock();
         if queue.tasks.count_tasks() == 0 {

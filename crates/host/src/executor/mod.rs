@@ -14,8 +14,8 @@ mod tests;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
+pub(crate) use lanes::set_idle_wait;
 pub use lanes::{block_on, get_lane_index};
-pub(crate) use lanes::{request_pause, set_idle_wait};
 pub use task_queue::{Task, WorkingSet};
 
 use self::lanes::Lanes;

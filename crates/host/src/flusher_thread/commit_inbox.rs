@@ -15,14 +15,9 @@ use pagegate_protocol::cpu_cache::AddressRange;
 use parking_lot::Mutex;
 
 use super::command::{Batch, Command};
-use crate::executor::{request_pause, set_idle_wait};
+use crate::executor::set_idle_wait;
 
 const MAX_SHARD_COUNT: usize = 32;
-
-/// A lane that finds more commits in its shard pauses. A flusher that competes with many lanes for a
-/// core would otherwise fall behind for good: it reads replies once in a round, and each round would be
-/// longer than the last. At peak load a round finds about 30. See `journal/call-groups.md`.
-const MAX_UNPAUSED_COMMAND_COUNT: usize = 1024;
 
 /// The memory after the last command and after its patches that the next small commit uses.
 const NEXT_COMMAND_BYTES: usize = 2 * size_of::<Command>();
@@ -89,9 +84,6 @@ impl CommitInbox {
         position.0.store(shard.round * MAX_SHARD_COUNT as u64 + index as u64, Relaxed);
         let Batch { commands, patch_bytes } = &mut shard.batch;
         commands.push(build_command(patch_bytes));
-        if commands.len() > MAX_UNPAUSED_COMMAND_COUNT {
-            request_pause();
-        }
         let next_ranges = [
             AddressRange { start: commands.as_ptr_range().end.addr(), length: NEXT_COMMAND_BYTES },
             AddressRange { start: patch_bytes.as_ptr_range().end.addr(), length: NEXT_PATCH_BYTES },

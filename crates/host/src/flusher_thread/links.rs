@@ -65,6 +65,10 @@ pub(super) struct Links {
     events: mpsc::UnboundedSender<NodeEvent>,
     nodes: FxHashMap<NodeId, NodeChannels>,
     encoded_request: Vec<u8>,
+    /// The nodes for which a frame has begun or waits. Only a tick visits the others.
+    unflushed_nodes: Vec<NodeId>,
+    /// The frames begun since [`Self::take_frame_count`].
+    frame_count: usize,
 }
 
 struct NodeChannels {
@@ -91,6 +95,8 @@ struct QueueBudget {
     backlog: Arc<HostBacklog>,
     short_queue_bytes: usize,
     charged_bytes: usize,
+    /// The part of `charged_bytes` that has been added since the queues were last measured.
+    recent_bytes: usize,
     /// Whether any channel may have frames that wait for space.
     has_waiting_frames: bool,
 }
@@ -98,7 +104,10 @@ struct QueueBudget {
 impl QueueBudget {
     fn try_charge(&mut self, bytes: usize, is_short: bool) -> bool {
         let is_charged = self.backlog.try_charge_queue(bytes, is_short);
-        self.charged_bytes += if is_charged { bytes } else { 0 };
+        if is_charged {
+            self.charged_bytes += bytes;
+            self.recent_bytes += bytes;
+        }
         is_charged
     }
 
@@ -152,6 +161,7 @@ impl Links {
                 backlog,
                 short_queue_bytes,
                 charged_bytes: 0,
+                recent_bytes: 0,
                 has_waiting_frames: false,
             },
             queue_limit_bytes,
@@ -159,6 +169,8 @@ impl Links {
             events,
             nodes: FxHashMap::default(),
             encoded_request: Vec::new(),
+            unflushed_nodes: Vec::new(),
+            frame_count: 0,
         }
     }
 
@@ -220,6 +232,10 @@ impl Links {
                 entry.remaining_sweep_count = KEPT_SWEEP_COUNT;
             }
             let channel = &mut entry.channels[usize::from(request.is_bulk())];
+            if channel.frame.is_empty() {
+                self.unflushed_nodes.push(node);
+                self.frame_count += 1;
+            }
             channel.frame.push_bytes(&self.encoded_request);
             if let Some(patches) = patches {
                 channel.frame.push_payload(patches);
@@ -318,12 +334,38 @@ impl Links {
             let freed_bytes = self.budget.charged_bytes.saturating_sub(link_bytes + client_bytes);
             self.budget.charged_bytes -= freed_bytes;
             self.budget.backlog.release_queue(freed_bytes);
+            self.budget.recent_bytes = 0;
+        }
+        self.queue_frames();
+    }
+
+    /// Returns whether [`Self::flush`], which visits every link, should not wait for the next tick.
+    pub fn needs_budget_release(&self) -> bool {
+        self.budget.has_waiting_frames || self.budget.recent_bytes >= self.frame_limit_bytes
+    }
+
+    /// Queues every frame for which the backlog has space.
+    pub fn queue_frames(&mut self) {
+        if self.budget.has_waiting_frames {
+            self.unflushed_nodes.sort_unstable();
+            self.unflushed_nodes.dedup();
         }
         self.budget.has_waiting_frames = false;
-        self.nodes
-            .values_mut()
-            .flat_map(|entry| &mut entry.channels)
-            .for_each(|channel| channel.flush(&mut self.budget));
+        self.unflushed_nodes.retain(|node| {
+            let Some(NodeChannels { channels, .. }) = self.nodes.get_mut(node) else {
+                return false;
+            };
+            channels.iter_mut().for_each(|channel| channel.flush(&mut self.budget));
+            channels.iter().any(|channel| !channel.waiting_frames.is_empty())
+        });
+    }
+
+    pub fn count_nodes(&self) -> usize {
+        self.nodes.len()
+    }
+
+    pub fn take_frame_count(&mut self) -> usize {
+        std::mem::take(&mut self.frame_count)
     }
 
     /// Returns whether a later [`Self::flush`] has budget to free, or frames to queue.

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use pagegate_protocol::cpu_cache::AddressRange;
-use pagegate_protocol::{ClusterMap, NodeId, Reply, Request, codec};
+use pagegate_protocol::{ClusterMap, NodeId, REPLICA_COUNT, Reply, Request, SessionId, codec};
 use pagegate_replication::client::{Client, PREFETCH_COUNT, StopReason, TICK_INTERVAL};
 use pagegate_transport::{LinkEvent, PreciseTimer, defer_log};
 use rand::seq::IndexedRandom;
@@ -35,7 +35,15 @@ const IDLE_WAIT_SHARE: f32 = 0.4;
 /// The wait for further commits adds at most half of a round trip divided by this to the mean ticket.
 const FRAMES_PER_ROUND_TRIP: u32 = 8;
 
-/// A tick visits every active session. Ticks start at least this many of their durations apart, because
+/// A round exchanges frames between two batches after this many commits for each node. Otherwise a long
+/// round would hold back its records and the replies, and the client would take that for a queue at the nodes.
+const MAX_UNSENT_COMMITS_PER_NODE: usize = 160;
+
+/// After a round with more frames, no reply wakes the thread before the next round. Each would also wake
+/// a thread of the application, for one or two tickets. See `journal/host-wake-ups.md`.
+const MAX_WAKING_FRAME_COUNT: usize = 2 * REPLICA_COUNT;
+
+/// A tick visits every stalled session. Ticks start at least this many of their durations apart, because
 /// ticks without a gap leave no time for the replies that would end a stall of many sessions.
 const MIN_TICK_SPACING: u32 = 5;
 /// It bounds the effect of a pause of the process within a tick.
@@ -62,6 +70,12 @@ pub(crate) fn spawn_flusher_thread(config: FlusherConfig) -> std::io::Result<Arc
         }
     })?;
     receiver.recv().map_or(Ok(flusher), Err)
+}
+
+fn select_probed_session(commits: &[Batch]) -> Option<SessionId> {
+    let random = &mut rand::rng();
+    let batch = commits.choose_weighted(random, |batch| batch.commands.len()).ok()?;
+    batch.commands.choose(random)?.find_commit_session()
 }
 
 struct Worker {
@@ -97,7 +111,7 @@ impl Worker {
     }
 
     /// While commits keep arriving, the thread polls the inbox once in each `frame_delay`, so that
-    /// no commit has to wake it. Otherwise it parks. A reply wakes it in both cases.
+    /// no commit has to wake it. Otherwise it parks. A reply wakes it, unless it expects many.
     async fn run(mut self, mut timer: PreciseTimer) {
         let (mut commits, mut commands) = (self.flusher.commits.create_batches(), Vec::new());
         let (mut next_tick_time, mut frame_delay) = (Instant::now(), self.max_frame_delay);
@@ -113,16 +127,12 @@ impl Worker {
                 .commits
                 .collect_batches(&mut commits, frame_delay.mul_f32(IDLE_WAIT_SHARE));
             let has_commits = commits.iter().any(|batch| !batch.patch_bytes.is_empty());
-            self.handle_round(&mut commits, &mut commands);
-            self.flush_links();
-            // The links write, the runtime polls the sockets, and the links read.
-            tokio::task::yield_now().await;
-            self.output.sampler.record_sent_commits();
-            self.handle_queued_events();
+            self.handle_round(&mut commits, &mut commands).await;
             if iteration_time >= next_tick_time {
                 let tick_time = Instant::now();
                 self.client.tick(tick_time - self.start_time, &mut self.output);
                 self.output.sample_pending_commits(&self.client, iteration_time);
+                self.output.links.flush(self.client.count_queued_bytes());
                 let min_interval = (tick_time.elapsed() * MIN_TICK_SPACING).min(MAX_TICK_INTERVAL);
                 next_tick_time = (iteration_time + TICK_INTERVAL).max(tick_time + min_interval);
                 let round_trip = self.client.find_round_trip().unwrap_or(Duration::MAX);
@@ -131,7 +141,11 @@ impl Worker {
             self.output.wake_tasks();
             self.flush_links();
             self.output.report_slow_calls(&self.client, None);
-            if has_commits || self.client.needs_flush() {
+            let frame_count = self.output.links.take_frame_count();
+            if has_commits && frame_count > MAX_WAKING_FRAME_COUNT {
+                // The links do not run meanwhile. The next round reads their replies together.
+                std::thread::sleep(frame_delay.saturating_sub(iteration_time.elapsed()));
+            } else if has_commits || self.client.needs_flush() {
                 self.handle_events_until(iteration_time + frame_delay, &mut timer).await;
             } else if !self.is_shut_down {
                 let needs_tick = self.output.links.has_charged_bytes() || !self.client.is_idle();
@@ -141,7 +155,10 @@ impl Worker {
     }
 
     fn flush_links(&mut self) {
-        self.output.links.flush(self.client.count_queued_bytes());
+        match self.output.links.needs_budget_release() {
+            true => self.output.links.flush(self.client.count_queued_bytes()),
+            false => self.output.links.queue_frames(),
+        }
     }
 
     fn handle_queued_events(&mut self) {
@@ -193,18 +210,34 @@ impl Worker {
         }
     }
 
-    fn handle_round(&mut self, commits: &mut [Batch], commands: &mut Vec<Command>) {
-        let now = self.start_time.elapsed();
+    /// Sends the client's requests, and handles the replies that have arrived.
+    async fn exchange_frames(&mut self) {
+        self.flush_links();
+        // The links write, the runtime polls the sockets, and the links read.
+        tokio::task::yield_now().await;
+        self.output.sampler.record_sent_commits();
+        self.handle_queued_events();
+    }
+
+    async fn handle_round(&mut self, commits: &mut [Batch], commands: &mut Vec<Command>) {
+        let mut now = self.start_time.elapsed();
         if self.maps.has_changed().unwrap_or(false) {
             let map = self.maps.borrow_and_update().clone();
             self.client.install_map(map, now, &mut self.output);
             self.client.set_earlier_configs(self.cluster.get_earlier_configs());
         }
-        let random = &mut rand::rng();
-        let batch = commits.choose_weighted(random, |batch| batch.commands.len());
-        let probed_session =
-            batch.ok().and_then(|it| it.commands.choose(random)?.find_commit_session());
+        let (mut probed_session, mut unsent_count) = (select_probed_session(commits), 0);
         for batch in commits.iter_mut().filter(|batch| !batch.commands.is_empty()) {
+            if unsent_count > MAX_UNSENT_COMMITS_PER_NODE * self.output.links.count_nodes() {
+                // The record of that session may leave now, before its probe would start.
+                (probed_session, unsent_count) =
+                    (select_probed_session(std::slice::from_ref(batch)), 0);
+                self.client.flush(now, &mut self.output);
+                self.exchange_frames().await;
+                self.output.wake_tasks();
+                now = self.start_time.elapsed();
+            }
+            unsent_count += batch.commands.len();
             self.handle_commits(batch, now);
         }
         commands.drain(..).for_each(|command| self.handle_command(command, &[], now));
@@ -213,6 +246,7 @@ impl Worker {
         if let Some(session) = probed_session {
             self.output.start_probes(&self.client, session, now);
         }
+        self.exchange_frames().await;
     }
 
     fn handle_commits(&mut self, Batch { commands, patch_bytes }: &mut Batch, now: Duration) {
