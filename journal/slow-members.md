@@ -54,6 +54,28 @@ Under load, the same three nodes lagged again and again as they got their shards
 
 `status` also showed up to 178 shards as unavailable while their tickets resolved. It took two members that were each silent for *some* host as a lost quorum. A host now reports the shards in which a commit has waited 2 s, and only those count.
 
+## Under frequent takeovers
+
+Three chaos runs on a saturated machine ended without a violation, but were not repaired within 120 s. I observed the third; the last status of the others fits the same causes.
+
+- A member stopped counting as lagging only after 8 s without any lag. Under constant takeovers each member lacks some tail a tenth to a fifth of the time, so all three stayed lagging. Three quarters of the timeout without lag now suffice.
+- A lagging node took no shards, so **a dead node's repair waited about 100 s for the only possible target**. It is now the last choice for a dead or draining node's replicas.
+
+My first reading blamed the time for which a log waits for its host before it copies. That estimate did count a next owner's record as a delayed one, which is fixed, but the next run failed again.
+
+## A third of the nodes slow
+
+Nine nodes in three zones, 2,000 rooms, 20,000 commits/s of 512 bytes, one run each at `93c9e01`. No ticket failed and no shard moved.
+
+| Slow nodes | Their share of a core | Worst second's p99 |
+|---|---|--:|
+| One whole zone | 4%, then 2% | 48 ms |
+| One in each zone, which share their shards | 10% | 0.38 s |
+| | 4% | 7 s |
+| | 2% | 21 s, and rising; 29 ms within 8 s of the end |
+
+A shard with two slow members cannot be helped: a learner needs both staying members to be complete. That is the limit.
+
 ## Sources
 
 A learner copied from the leaving member as readily as from the others, so the moves that were to relieve it waited 25 s for it. That member is now the last choice.

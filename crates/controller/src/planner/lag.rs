@@ -81,6 +81,7 @@ impl Sample {
 #[derive(Clone, Copy, Debug, Default)]
 struct Interval {
     duration: Duration,
+    time_current: Duration,
     /// Both omit the time in which a load explains the lag.
     time_behind: Duration,
     time_slow_for_peers: Duration,
@@ -89,7 +90,8 @@ struct Interval {
     added_work: u64,
 }
 
-/// The time from a node's first report of lag, until it has reported none for `LAG_DETECTION_TIME`.
+/// The time from a node's first report of lag, until it has reported none for `LAG_DETECTION_TIME`, or
+/// for three quarters of the timeout. Under frequent takeovers every member lacks some tail now and then.
 #[derive(Clone, Debug, Default)]
 struct Episode {
     completed_intervals: VecDeque<Interval>,
@@ -101,6 +103,7 @@ struct Episode {
     time_since_behind: Duration,
     is_slow_for_peers: bool,
     is_lagging: bool,
+    is_mostly_current: bool,
     /// The node's replicas at the start.
     replica_count: u32,
 }
@@ -125,6 +128,7 @@ impl Episode {
             }
         } else {
             self.time_since_behind += elapsed;
+            self.interval.time_current += elapsed;
         }
         if self.interval.duration < timeout / INTERVAL_COUNT as u32 {
             return;
@@ -141,6 +145,7 @@ impl Episode {
             // A slow node also learns of its work slowly, so its reports can fall while it loses.
             self.is_lagging |= !has_gained && sum_times(|it| it.time_behind) > half_duration
                 || sum_times(|it| it.time_slow_for_peers) > half_duration;
+            self.is_mostly_current = sum_times(|it| it.time_current) >= half_duration * 3 / 2;
             self.completed_intervals.pop_front();
         }
     }
@@ -240,7 +245,7 @@ impl LagDetector {
                 let tolerance = self.timeout / INTERVAL_COUNT as u32 * u32::from(!is_recent);
                 episode.is_lagging |= episode.time_behind - episode.time_loading > tolerance;
             }
-            if episode.time_since_behind >= LAG_DETECTION_TIME
+            if (episode.time_since_behind >= LAG_DETECTION_TIME || episode.is_mostly_current)
                 && let Some(episode) = self.episodes.remove(id).filter(|it| it.is_lagging)
             {
                 let counts = (count_replicas(map, *id), episode.replica_count);

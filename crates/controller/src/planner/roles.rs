@@ -33,6 +33,8 @@ pub(super) enum Role {
 pub(super) struct Roles {
     /// Of every node of the map.
     pub by_node: BTreeMap<NodeId, Role>,
+    /// The lagging nodes that take the replicas of dead or draining ones, if no other node can.
+    pub fallback_ids: BTreeSet<NodeId>,
     /// The shards that may not move to a node.
     pub exclusions: BTreeSet<(ShardId, NodeId)>,
 }
@@ -58,7 +60,14 @@ impl Roles {
                 max_load: observations.lag.find_load_limit(id).unwrap_or(u32::MAX),
             },
         };
+        let is_fallback = |id: &NodeId| {
+            select_role(*id) == Role::Leaving(MoveReason::Lagging)
+                && observations.detector.get_health(*id) == Health::Up
+                && observations.is_reachable(*id)
+                && !observations.disk_space.is_full(*id)
+        };
         Self {
+            fallback_ids: map.nodes.iter().map(|node| node.id).filter(is_fallback).collect(),
             by_node: map.nodes.iter().map(|node| (node.id, select_role(node.id))).collect(),
             exclusions: observations.moves.iter_exclusions().collect(),
         }

@@ -14,7 +14,7 @@ use std::collections::{BTreeMap, BinaryHeap};
 use pagegate_protocol::{ClusterMap, DEFAULT_RANGES_PER_NODE, NodeId, REPLICA_COUNT, ShardId};
 
 use super::receivers::{Receiver, Receivers};
-use super::roles::{Role, Roles};
+use super::roles::{MoveReason, Role, Roles};
 
 #[derive(Clone, Debug)]
 pub(super) struct TargetPlacement {
@@ -175,6 +175,17 @@ impl<'a> Layout<'a> {
         })
     }
 
+    /// Returns the least loaded of the lagging nodes that can replace `donor`.
+    fn find_fallback(&self, shard: usize, donor: usize) -> Option<usize> {
+        let used_zones = self.list_staying_zones(shard, donor);
+        let find_index = |id: &NodeId| self.map.nodes.binary_search_by_key(id, |node| node.id).ok();
+        let nodes = self.roles.fallback_ids.iter().filter_map(find_index);
+        let fits = |node: &usize| {
+            !used_zones.contains(&self.nodes[*node].zone) && self.is_allowed(shard, *node)
+        };
+        nodes.filter(fits).min_by_key(|node| self.nodes[*node].load)
+    }
+
     /// The members of a shard choose in the order of their urgency.
     fn empty_leaving_nodes(&mut self) {
         for shard in 0..self.members.len() {
@@ -183,8 +194,11 @@ impl<'a> Layout<'a> {
                 _ => None,
             });
             leaving.sort_unstable();
-            for (_, donor) in leaving.into_iter().flatten() {
-                if let Some((_, receiver)) = self.find_receiver(shard, donor) {
+            for (reason, donor) in leaving.into_iter().flatten() {
+                let find_fallback =
+                    || self.find_fallback(shard, donor).filter(|_| reason != MoveReason::Lagging);
+                let receiver = self.find_receiver(shard, donor).map(|(_, receiver)| receiver);
+                if let Some(receiver) = receiver.or_else(find_fallback) {
                     self.move_replica(shard, donor, receiver);
                 }
             }

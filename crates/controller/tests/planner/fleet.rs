@@ -197,7 +197,14 @@ impl Fleet {
             if let Some(replacement @ Replacement { leaving, joining, .. }) = new.replacement {
                 assert!(new.iter_nodes().all(|id| id == leaving || !self.down_ids.contains(&id)));
                 if !new.is_joint() {
-                    assert_eq!(self.planner.observations.get_health(joining), Health::Up);
+                    let get_health = |id| self.planner.observations.get_health(id);
+                    let must_move = get_health(leaving) == Health::Dead
+                        || next.draining_nodes.contains(&leaving);
+                    let health = get_health(joining);
+                    assert!(
+                        health == Health::Up || health == Health::Lagging && must_move,
+                        "{health}"
+                    );
                     assert!(!next.draining_nodes.contains(&joining));
                     self.copies.push(replacement);
                 }

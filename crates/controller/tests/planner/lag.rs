@@ -161,6 +161,28 @@ fn joint_epoch_does_not_begin_while_two_of_its_final_members_are_behind() {
 }
 
 #[test]
+fn lagging_node_takes_the_shards_of_a_dead_one_if_no_other_can() {
+    let mut fleet = Fleet::new(4, 3, 16, 1);
+    fleet.edit_status = |id, it| it.slow_peers.extend([1, 2].contains(&id.0).then_some(SLOW_ID));
+    fleet.run_seconds(5);
+    fleet.down_ids.insert(NodeId(0));
+    fleet.run_seconds(90);
+    assert_eq!(fleet.planner.observations.get_health(SLOW_ID), Health::Lagging);
+    assert_eq!(fleet.get_load(NodeId(0)), 0);
+}
+
+#[test]
+fn member_that_is_mostly_current_again_is_no_longer_lagging() {
+    let mut fleet = Fleet::new(3, 3, 4, 1);
+    run_with_capacity(&mut fleet, &[NodeId(1)], 0, 31);
+    assert_eq!(fleet.planner.observations.get_health(NodeId(1)), Health::Lagging);
+    for second in 0..40 {
+        run_with_capacity(&mut fleet, &[NodeId(1)], if second % 5 == 0 { 0 } else { 4 }, 1);
+    }
+    assert_eq!(fleet.planner.observations.get_health(NodeId(1)), Health::Up);
+}
+
+#[test]
 fn relief_leaves_a_third_of_the_targets_disk_free() {
     for (free_gib, is_relieved) in [(16, false), (64, true)] {
         let mut fleet = Fleet::new(4, 3, 64, 1);
