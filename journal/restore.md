@@ -22,6 +22,11 @@ end of the restore, points are now not consistent. That also makes `ArchiveStale
 
 A database that did not exist at the point is deleted. Keeping it would keep gold that was paid into it, while the payer has it again.
 
+**Deliveries in flight.** A receiver's host waits for its locked room with a delivery in hand, and applied it right after the restore. The seller was paid although the buyer had its gold again, and the
+inbox then skipped the buyer's earlier pending messages. The tests had missed it, because their transport ended with the sender. Now a receiver that was ever replaced accepts only a delivery that names its present
+timeline, and otherwise replies with that. The sender must commit the timeline before its next delivery, which a fenced sender cannot. That costs one more exchange for each pair of rooms after a restore, and nothing for other
+rooms. Comparing map versions was rejected: a fenced sender can have a new map. So was asking the nodes for the sender's timeline, which adds a round trip to every delivery.
+
 **Recovery** imports every database of a point into an empty cluster. The controller records the point, and the nodes refuse all hosts while that record exists. Otherwise a room that opens with `create`
 would start empty before its import. The record also makes the command resumable: a second run uses the same point and skips the names that exist. Refusing for each shard would let early rooms
 start sooner, but they would then send to rooms that cannot answer.

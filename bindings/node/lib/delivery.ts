@@ -14,15 +14,26 @@ export type MessageTransport = (name: string, delivery: Buffer) => PromiseLike<U
 const RETRY_DELAY_MS = 500;
 /** An attempt may have to open its receiver, and then waits for a ticket. */
 const ATTEMPT_TIMEOUT_MS = 60_000;
+/** A restored receiver appends its timeline to the acknowledgement, until a delivery names it. */
+const TIMELINE_BYTES = 8;
 
 function emitWarning(message: string): void {
   process.emitWarning(message, { type: "PagegateWarning" });
 }
 
+function isValidReply(reply: Uint8Array, acknowledgement: Buffer): boolean {
+  const { length } = acknowledgement;
+  return (
+    [length, length + TIMELINE_BYTES].includes(reply.length) &&
+    acknowledgement.equals(reply.subarray(0, length))
+  );
+}
+
 /** It has one attempt at a time for each destination, and one call at a time on its database. */
 export class OutboxSender {
   readonly #busyNames = new Set<string>();
-  readonly #acknowledgedDeliveries: Buffer[] = [];
+  /** Each delivery is followed by its reply. */
+  readonly #answeredDeliveries: Buffer[] = [];
   #needsUpdate = false;
   #isUpdating = false;
 
@@ -42,7 +53,7 @@ export class OutboxSender {
     while (this.#needsUpdate) {
       this.#needsUpdate = false;
       try {
-        const values = [...this.#acknowledgedDeliveries.splice(0), ...this.#busyNames];
+        const values = [...this.#answeredDeliveries.splice(0), ...this.#busyNames];
         const results = await this.updateOutbox(values);
         for (let index = 0; index < results.length; index += 3)
           void this.#deliver(...(results.slice(index, index + 3) as [string, Buffer, Buffer]));
@@ -66,11 +77,11 @@ export class OutboxSender {
         // The transport may keep or change its copy.
         Promise.resolve(this.transport(name, Buffer.from(delivery))).then(resolve, reject);
       });
-      if (!isUint8Array(reply) || !acknowledgement.equals(reply)) {
+      if (!isUint8Array(reply) || !isValidReply(reply, acknowledgement)) {
         emitWarning(`the transport's reply is not the result of receiveMessages() on "${name}"`);
         throw new TypeError("invalid acknowledgement");
       }
-      this.#acknowledgedDeliveries.push(delivery);
+      this.#answeredDeliveries.push(delivery, Buffer.from(reply));
     } catch {
       await sleep(RETRY_DELAY_MS, undefined, { ref: false });
     }

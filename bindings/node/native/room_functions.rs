@@ -56,17 +56,20 @@ pub fn run_room_function(
     Ok(())
 }
 
-/// Each argument is an acknowledged delivery, or the name of a destination to omit. The result has the
-/// destination, the bytes and the expected acknowledgement of each delivery.
+/// Each argument is a delivery followed by its reply, or the name of a destination to omit. The result
+/// has the destination, the bytes and the expected acknowledgement of each delivery.
 fn update_outbox(
     tx: &Transaction<'_>,
     arguments: &[Value<'_>],
     response: &mut Writer,
 ) -> Result<(), Failure> {
     let mut busy_names = HashSet::new();
-    for argument in arguments {
+    let mut arguments = arguments.iter();
+    while let Some(argument) = arguments.next() {
         match argument {
-            Value::Blob(delivery) => tx.remove_delivery(delivery)?,
+            Value::Blob(delivery) if let Some(Value::Blob(reply)) = arguments.next() => {
+                tx.apply_reply(delivery, reply)?
+            }
             Value::Text(name) => _ = busy_names.insert(convert_text(name)?.to_owned()),
             _ => return Err(build_malformed_failure()),
         }
@@ -81,15 +84,15 @@ fn update_outbox(
     Ok(())
 }
 
-/// The result has the acknowledgement, and then the sender and the payload of each new message.
+/// The result has the reply, and then the sender and the payload of each new message.
 fn accept_delivery(
     tx: &Transaction<'_>,
     bytes: &[u8],
     response: &mut Writer,
 ) -> Result<(), Failure> {
-    let messages = tx.accept_delivery(bytes)?;
+    let (messages, reply) = tx.accept_delivery(bytes)?;
     response.write_number(1.0 + 2.0 * messages.len() as f64);
-    response.write_blob(&compute_acknowledgement(bytes));
+    response.write_blob(&reply);
     for message in messages {
         response.write_text(message.sender.as_str().as_bytes());
         match message.payload {

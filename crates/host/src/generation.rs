@@ -198,6 +198,11 @@ impl LocalGeneration {
         self.writer.progress.generation
     }
 
+    /// Returns whether a restore or another replacement of this name has ever begun.
+    pub fn has_replacement(&self) -> bool {
+        self.opened_state.has_replacement()
+    }
+
     pub fn get_timeline(&self) -> Timeline {
         // A read-only handle can find a database that has not been opened since format 1.
         self.opened_state.get_timeline().unwrap_or(Timeline(0))

@@ -11,7 +11,7 @@ use futures_util::stream::FuturesUnordered;
 use futures_util::{FutureExt, StreamExt};
 use pagegate_host::{BackgroundRuntime, StopReason};
 use pagegate_protocol::DatabaseName;
-use pagegate_vfs::{CallMode, Delivery, Message, Transaction, compute_acknowledgement};
+use pagegate_vfs::{CallMode, Delivery, Message, Transaction};
 
 use crate::call::Call;
 use crate::database::Database;
@@ -59,8 +59,9 @@ impl Database {
         mut handle_message: impl FnMut(&Transaction<'_>, Message) -> Result<(), E> + Send + 'static,
     ) -> Call<Vec<u8>, E> {
         self.transaction(move |tx| {
-            tx.accept_delivery(&delivery)?.into_iter().try_for_each(|it| handle_message(tx, it))?;
-            Ok(compute_acknowledgement(&delivery))
+            let (messages, reply) = tx.accept_delivery(&delivery)?;
+            messages.into_iter().try_for_each(|message| handle_message(tx, message))?;
+            Ok(reply)
         })
     }
 }
@@ -69,14 +70,14 @@ async fn wait_for_retry(runtime: &BackgroundRuntime) {
     let _ = runtime.apply_timeout(RETRY_DELAY, pending::<()>()).await;
 }
 
-/// Removes the `acknowledged` deliveries, and returns the next ones once they are durable.
+/// Applies the reply of each of the `answered` deliveries, and returns the next ones once they are durable.
 async fn update_outbox(
     queue: &Arc<CallQueue>,
-    acknowledged: Vec<Vec<u8>>,
+    answered: Vec<(Vec<u8>, Vec<u8>)>,
     busy_names: HashSet<String>,
 ) -> Option<Vec<Delivery>> {
     let call: Call<_> = submit_closure(queue, CallMode::Transaction, false, None, move |tx| {
-        acknowledged.iter().try_for_each(|delivery| tx.remove_delivery(delivery))?;
+        answered.iter().try_for_each(|(delivery, reply)| tx.apply_reply(delivery, reply))?;
         tx.read_deliveries(&busy_names)
     });
     let error = match call.durable().await {
@@ -90,15 +91,15 @@ async fn update_outbox(
     None
 }
 
-/// Returns `delivery`, and whether `reply` has acknowledged it.
-async fn await_acknowledgement<E: Display>(
+/// Returns `delivery`, and the value of `reply` if that is valid.
+async fn await_reply<E: Display>(
     runtime: &BackgroundRuntime,
     delivery: Delivery,
     reply: impl Future<Output = Result<Vec<u8>, E>>,
-) -> (Delivery, bool) {
+) -> (Delivery, Option<Vec<u8>>) {
     let error = match runtime.apply_timeout(ATTEMPT_TIMEOUT, reply).await {
-        Ok(Ok(reply)) if reply == compute_acknowledgement(&delivery.bytes) => {
-            return (delivery, true);
+        Ok(Ok(reply)) if delivery.is_answered_by(&reply) => {
+            return (delivery, Some(reply));
         }
         Ok(Ok(_)) => "the reply is not the result of receive_messages for this delivery".to_owned(),
         Ok(Err(error)) => error.to_string(),
@@ -110,7 +111,7 @@ async fn await_acknowledgement<E: Display>(
         "a delivery will be repeated"
     );
     wait_for_retry(runtime).await;
-    (delivery, false)
+    (delivery, None)
 }
 
 async fn deliver_outbox<F: Future<Output = Result<Vec<u8>, E>>, E: Display>(
@@ -118,14 +119,14 @@ async fn deliver_outbox<F: Future<Output = Result<Vec<u8>, E>>, E: Display>(
     mut transport: impl FnMut(DatabaseName, Vec<u8>) -> F,
 ) -> StopReason {
     let (mut attempts, mut update) = (FuturesUnordered::new(), std::pin::pin!(Fuse::terminated()));
-    let (mut busy_names, mut acknowledged, mut needs_update) = (HashSet::new(), Vec::new(), true);
+    let (mut busy_names, mut answered, mut needs_update) = (HashSet::new(), Vec::new(), true);
     loop {
         if let Err(reason) = queue.check_open() {
             return reason;
         }
         if update.is_terminated() && std::mem::take(&mut needs_update) {
             update.set(
-                update_outbox(&queue, std::mem::take(&mut acknowledged), busy_names.clone()).fuse(),
+                update_outbox(&queue, std::mem::take(&mut answered), busy_names.clone()).fuse(),
             );
         }
         tokio::select! {
@@ -135,12 +136,12 @@ async fn deliver_outbox<F: Future<Output = Result<Vec<u8>, E>>, E: Display>(
                 for delivery in deliveries.into_iter().flatten() {
                     busy_names.insert(delivery.destination.to_string());
                     let reply = transport(delivery.destination.clone(), delivery.bytes.clone());
-                    attempts.push(await_acknowledgement(queue.generation.get_runtime(), delivery, reply));
+                    attempts.push(await_reply(queue.generation.get_runtime(), delivery, reply));
                 }
             }
-            Some((delivery, is_acknowledged)) = attempts.next() => {
+            Some((delivery, reply)) = attempts.next() => {
                 busy_names.remove(delivery.destination.as_str());
-                acknowledged.extend(is_acknowledged.then_some(delivery.bytes));
+                answered.extend(reply.map(|reply| (delivery.bytes, reply)));
                 needs_update = true;
             }
         }

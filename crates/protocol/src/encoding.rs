@@ -112,7 +112,7 @@ enum EncodedState {
     Format2(StateFormat2),
     WithWakeTime(StateFormat2, WakeTime),
     /// With `is_replacing` and `restore_number`.
-    Replacing(StateFormat2, Option<WakeTime>, (bool, u32)),
+    WithReplacement(StateFormat2, Option<WakeTime>, (bool, u32)),
 }
 
 #[derive(Serialize, Deserialize)]
@@ -153,6 +153,7 @@ impl From<&LogState> for EncodedState {
             wake_time,
             is_replacing,
             restore_number,
+            has_replacement,
         }) = state.lineage.as_deref()
         else {
             let history = history.map(|entry| (entry.last, entry.commit_sequence)).collect();
@@ -178,8 +179,8 @@ impl From<&LogState> for EncodedState {
             is_closed,
         };
         match wake_time {
-            _ if is_replacing || restore_number > 0 => {
-                Self::Replacing(fields, wake_time, (is_replacing, restore_number))
+            _ if has_replacement => {
+                Self::WithReplacement(fields, wake_time, (is_replacing, restore_number))
             }
             Some(time) => Self::WithWakeTime(fields, time),
             None => Self::Format2(fields),
@@ -202,7 +203,7 @@ impl StateFormat2 {
         self,
         head: Head,
         wake_time: Option<WakeTime>,
-        (is_replacing, restore_number): (bool, u32),
+        replacement: Option<(bool, u32)>,
     ) -> LogState {
         let Self { name, exists, file_size, commit_sequence, history, .. } = self;
         let Self { timeline, loss_marker, creator, last_expired, is_closed, .. } = self;
@@ -212,6 +213,7 @@ impl StateFormat2 {
             commit_sequence,
         };
         let history = history.into_iter().map(decode_entry).collect();
+        let (is_replacing, restore_number) = replacement.unwrap_or_default();
         let timeline = Timeline(timeline);
         let lineage = Lineage {
             timeline,
@@ -222,6 +224,7 @@ impl StateFormat2 {
             wake_time,
             is_replacing,
             restore_number,
+            has_replacement: replacement.is_some(),
         };
         let lineage = Some(Box::new(lineage));
         LogState { head, name, exists, file_size, commit_sequence, history, lineage }
@@ -240,11 +243,11 @@ impl<'de> Deserialize<'de> for LogState {
         Ok(match state {
             EncodedState::UnnamedFormat1(fields) => fields.into_state(head, None),
             EncodedState::NamedFormat1(name, fields) => fields.into_state(head, Some(name)),
-            EncodedState::Format2(fields) => fields.into_state(head, None, (false, 0)),
-            EncodedState::WithWakeTime(fields, time) => {
-                fields.into_state(head, Some(time), (false, 0))
+            EncodedState::Format2(fields) => fields.into_state(head, None, None),
+            EncodedState::WithWakeTime(fields, time) => fields.into_state(head, Some(time), None),
+            EncodedState::WithReplacement(fields, time, flags) => {
+                fields.into_state(head, time, Some(flags))
             }
-            EncodedState::Replacing(fields, time, flags) => fields.into_state(head, time, flags),
         })
     }
 }

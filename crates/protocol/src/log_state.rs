@@ -67,6 +67,8 @@ pub(crate) struct Lineage {
     pub is_replacing: bool,
     /// That of the head's start record, until its batch. A close record does not clear it.
     pub restore_number: u32,
+    /// Whether a replacement has ever begun, also before a delete.
+    pub has_replacement: bool,
 }
 
 impl LogState {
@@ -113,7 +115,8 @@ impl LogState {
                     StartFormat::Replacement { loss_marker, restore_number } => {
                         self.start_generation(record, is_continued, true, loss_marker);
                         self.lineage.iter_mut().for_each(|it| {
-                            (it.is_replacing, it.restore_number) = (true, restore_number);
+                            (it.is_replacing, it.has_replacement) = (true, true);
+                            it.restore_number = restore_number;
                         });
                     }
                 }
@@ -156,6 +159,7 @@ impl LogState {
             wake_time: None,
             is_replacing: false,
             restore_number: 0,
+            has_replacement: self.has_replacement(),
         };
         let previous = self.lineage.as_deref().filter(|_| is_continued);
         let mut lineage = previous.copied().unwrap_or(new_lineage);
@@ -213,6 +217,11 @@ impl LogState {
     /// Returns whether the head's generation has begun a replacement, and has not ended it.
     pub fn is_replacing(&self) -> bool {
         self.lineage.as_ref().is_some_and(|lineage| lineage.is_replacing)
+    }
+
+    /// Returns whether a replacement of this name has ever begun.
+    pub fn has_replacement(&self) -> bool {
+        self.lineage.as_ref().is_some_and(|lineage| lineage.has_replacement)
     }
 
     /// Returns the number of the [restore](crate::restore) that has locked the log, or 0.

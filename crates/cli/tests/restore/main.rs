@@ -2,6 +2,7 @@
 //! `recover_s3.rs` uses an S3 server.
 
 mod exclusion;
+mod messages;
 mod payments;
 mod recovery;
 mod rollbacks;

@@ -8,6 +8,9 @@
 //!    applied a `(commit_count, sequence)` has applied all lower ones of that timeline that were
 //!    addressed to it.
 //! 3. The inbox is keyed by the receiver's name too, because a copy of it gets other messages.
+//! 4. A receiver that was ever replaced accepts only a delivery that names its present timeline, and
+//!    otherwise replies with that. The sender commits it first. A restore fences all its databases before
+//!    it replaces one, so a sender that it rolls back cannot, and its deliveries in flight have no effect.
 //!
 //! The caller releases a delivery, and an acknowledgement, only once its call is durable.
 
@@ -28,7 +31,7 @@ const DELIVERY_BYTES: usize = 1 << 20;
 const DELIVERY_MESSAGE_COUNT: usize = 1000;
 
 const DELIVERY_MAGIC: &[u8; 8] = b"PGDELIVR";
-const DELIVERY_VERSION: u32 = 1;
+const DELIVERY_VERSION: u32 = 2;
 
 const CREATE_OUTBOX_SQL: &str = "
     CREATE TABLE main.pagegate_outbox (sequence INTEGER PRIMARY KEY, destination TEXT NOT NULL, \
@@ -36,6 +39,9 @@ const CREATE_OUTBOX_SQL: &str = "
     CREATE INDEX main.pagegate_outbox_destination ON pagegate_outbox (destination)";
 const CREATE_INBOX_SQL: &str = "CREATE TABLE main.pagegate_inbox (timeline INTEGER, receiver TEXT, \
     commit_count INTEGER NOT NULL, sequence INTEGER NOT NULL, PRIMARY KEY (timeline, receiver)) WITHOUT ROWID";
+const RECEIVER_TABLE_NAME: &str = "pagegate_receiver";
+const CREATE_RECEIVER_SQL: &str = "CREATE TABLE IF NOT EXISTS main.pagegate_receiver \
+    (name TEXT PRIMARY KEY, timeline INTEGER NOT NULL) WITHOUT ROWID";
 
 /// The contents of a message, of at most 1 MiB. It arrives in the form in which it was sent.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -101,13 +107,22 @@ pub struct Delivery {
 type MessageKey = (i64, i64, i64);
 /// The key, whether the payload is text, and its bytes.
 type EncodedRow = (MessageKey, bool, Vec<u8>);
-/// The cluster, the sender, the destination and the rows.
-type EncodedDelivery = (ClusterId, DatabaseName, DatabaseName, Vec<EncodedRow>);
+/// The cluster, the sender, the destination, its timeline if the sender knows one, and the rows.
+type EncodedDelivery = (ClusterId, DatabaseName, DatabaseName, Option<i64>, Vec<EncodedRow>);
 
 /// Returns the reply with which a receiver confirms exactly the delivery of `bytes`.
 #[doc(hidden)]
 pub fn compute_acknowledgement(bytes: &[u8]) -> Vec<u8> {
     Sha256::digest(bytes).to_vec()
+}
+
+impl Delivery {
+    /// Returns whether `reply` is a result of `accept_delivery` for it: its acknowledgement, which the
+    /// receiver's timeline follows if that has applied nothing.
+    pub fn is_answered_by(&self, reply: &[u8]) -> bool {
+        let timeline = reply.strip_prefix(&compute_acknowledgement(&self.bytes)[..]);
+        timeline.is_some_and(|timeline| [0, size_of::<i64>()].contains(&timeline.len()))
+    }
 }
 
 fn build_misuse_error(reason: impl ToString) -> Error {
@@ -202,15 +217,32 @@ impl Transaction<'_> {
             let key = (row.get(0)?, row.get(1)?, row.get(2)?);
             rows.push((key, matches!(value, ValueRef::Text(_)), payload));
         }
-        let delivery = (self.get_cluster_id()?, self.get_own_name(), &destination, rows);
+        let sql = "SELECT timeline FROM main.pagegate_receiver WHERE name = ?";
+        let timeline: Option<i64> =
+            match self.raw.table_exists(Some("main"), RECEIVER_TABLE_NAME)? {
+                true => self
+                    .raw
+                    .prepare_cached(sql)?
+                    .query_row([destination.as_str()], |row| row.get(0))
+                    .optional()?,
+                false => None,
+            };
+        let delivery = (self.get_cluster_id()?, self.get_own_name(), &destination, timeline, rows);
         let bytes = codec::encode_file(DELIVERY_MAGIC, DELIVERY_VERSION, &delivery);
         Ok(Delivery { destination, bytes })
     }
 
-    /// Deletes the rows of an own delivery, which its receiver has acknowledged.
+    /// Deletes the rows of an own delivery if `reply` acknowledges it, and otherwise stores the receiver's
+    /// timeline. The caller has checked [`Delivery::is_answered_by`].
     #[doc(hidden)]
-    pub fn remove_delivery(&self, bytes: &[u8]) -> Result<()> {
-        let (.., rows) = decode_delivery(bytes)?;
+    pub fn apply_reply(&self, bytes: &[u8], reply: &[u8]) -> Result<()> {
+        let (_, _, destination, _, rows) = decode_delivery(bytes)?;
+        if let Some(Ok(timeline)) = reply.get(Sha256::output_size()..).map(TryInto::try_into) {
+            self.raw.execute_batch(CREATE_RECEIVER_SQL)?;
+            let sql = "REPLACE INTO main.pagegate_receiver VALUES (?, ?)";
+            let parameters = (destination.as_str(), i64::from_le_bytes(timeline));
+            return self.raw.prepare_cached(sql)?.execute(parameters).map(drop);
+        }
         self.write_wake_tables(|| {
             let sql = "DELETE FROM main.pagegate_outbox \
                        WHERE timeline = ? AND commit_count = ? AND sequence = ?";
@@ -219,10 +251,11 @@ impl Transaction<'_> {
         })
     }
 
-    /// Returns the messages of a delivery that this database has not received, and marks them.
+    /// Returns the messages of a delivery that this database has not received, and marks them. Also
+    /// returns the reply for the sender.
     #[doc(hidden)]
-    pub fn accept_delivery(&self, bytes: &[u8]) -> Result<Vec<Message>> {
-        let (cluster_id, sender, destination, rows) = decode_delivery(bytes)?;
+    pub fn accept_delivery(&self, bytes: &[u8]) -> Result<(Vec<Message>, Vec<u8>)> {
+        let (cluster_id, sender, destination, named_timeline, rows) = decode_delivery(bytes)?;
         let (own_id, own_name) = (self.get_cluster_id()?, self.get_own_name());
         if (cluster_id, &destination) != (own_id, &own_name) {
             return Err(build_misuse_error(format!(
@@ -230,6 +263,13 @@ impl Transaction<'_> {
                 destination.as_str(),
                 own_name.as_str()
             )));
+        }
+        let generation = self.state.file.borrow().get_generation().clone();
+        let (own_timeline, mut reply) =
+            (generation.get_timeline().0 as i64, compute_acknowledgement(bytes));
+        if generation.has_replacement() && named_timeline != Some(own_timeline) {
+            reply.extend(own_timeline.to_le_bytes());
+            return Ok((Vec::new(), reply));
         }
         if !self.raw.table_exists(Some("main"), "pagegate_inbox")? {
             self.raw.execute_batch(CREATE_INBOX_SQL)?;
@@ -248,6 +288,6 @@ impl Transaction<'_> {
                 messages.push(Message { sender: sender.clone(), payload });
             }
         }
-        Ok(messages)
+        Ok((messages, reply))
     }
 }
