@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Times the import, restore, export and recovery of many rooms, with MinIO as the archive.
+"""Times the import, restore, export and recovery of many rooms, with MinIO or a directory as the archive.
 
 Everything runs on loopback, in a directory that needs about ten times the size of the rooms.
 """
@@ -14,13 +14,16 @@ import tempfile
 import time
 import urllib.request
 from collections.abc import Iterator
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 ROOT = Path(__file__).resolve().parent.parent
 HEADER_BYTES = 100
 ROW_BYTES = 1000
-ROWS_PER_MIB = 1024
 START_TIMEOUT_S = 60
+MAX_CHANGED_COUNT = 500
+CHANGE_THREAD_COUNT = 16
+CHANGE_SQL = "DELETE FROM item WHERE id = 1;"
 # Static credentials, so that no process asks a metadata service.
 ENVIRONMENT = {
     "PATH": "/usr/bin:/bin",
@@ -53,12 +56,12 @@ def wait_for_minio(endpoint: str) -> None:
     raise TimeoutError(f"MinIO has not answered at {endpoint}")
 
 
-def write_rooms(directory: Path, room_count: int, size_mib: int) -> None:
+def write_rooms(directory: Path, room_count: int, size_kib: int) -> None:
     directory.mkdir()
     for index in range(room_count):
         with contextlib.closing(sqlite3.connect(directory / f"{index}.db")) as db, db:
             db.execute("CREATE TABLE item (id INTEGER PRIMARY KEY, payload)")
-            rows = ([ROW_BYTES] for _ in range(size_mib * ROWS_PER_MIB))
+            rows = ([ROW_BYTES] for _ in range(size_kib))
             db.executemany("INSERT INTO item (payload) VALUES (randomblob(?))", rows)
 
 
@@ -96,10 +99,13 @@ class Cluster:
 
 def measure_commands(options: argparse.Namespace, directory: Path, endpoint: str) -> None:
     url = f"s3://bucket/game?endpoint={endpoint}"
+    if options.archive == "directory":
+        url = str(directory / "archive")
+    jobs = ["--jobs", options.jobs] if options.jobs else []
     arguments = ["--latency", options.latency, "--base-port", str(options.base_port + 1)]
     rooms, exports = directory / "rooms", directory / "exports"
     source, target = (Cluster(options.binary, directory / name) for name in ("source", "target"))
-    write_rooms(rooms, options.room_count, options.size_mib)
+    write_rooms(rooms, options.room_count, options.size_kib)
 
     def check_rooms(cluster: Cluster) -> None:
         cluster.run_command("export", "--recursive", "room", str(exports), label="export")
@@ -110,12 +116,15 @@ def measure_commands(options: argparse.Namespace, directory: Path, endpoint: str
     with source.start([*arguments, "--archive", url]):
         source.run_command("import", str(rooms), "room", label="import")
         point = source.run_command("history", "create-point", label="point")
-        for index in range(options.room_count):
-            source.run_command("sql", f"room/{index}", stdin="DELETE FROM item WHERE id = 1;")
-        source.run_command("restore", "--recursive", "room", "--at", point, label="restore")
+        names = [f"room/{index}" for index in range(min(options.room_count, MAX_CHANGED_COUNT))]
+        with ThreadPoolExecutor(CHANGE_THREAD_COUNT) as pool:
+            list(pool.map(lambda name: source.run_command("sql", name, stdin=CHANGE_SQL), names))
+        source.run_command("restore", "-r", "room", "--at", point, *jobs, label="restore")
+        source.run_command("export", "-r", "room", str(exports), "--at", point, label="download")
+        shutil.rmtree(exports)
         check_rooms(source)
     with target.start([*arguments, "--no-archive"]):
-        target.run_command("cluster", "recover", "--from", url, "--at", point, label="recover")
+        target.run_command("cluster", "recover", "--from", url, "--at", point, *jobs, label="recover")
         check_rooms(target)
 
 
@@ -123,7 +132,9 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--binary", default=os.fspath(ROOT / "target/release/pagegate"))
     parser.add_argument("--room-count", type=int, default=500)
-    parser.add_argument("--size-mib", type=int, default=5)
+    parser.add_argument("--size-kib", type=int, default=5120)
+    parser.add_argument("--archive", choices=["minio", "directory"], default="minio")
+    parser.add_argument("--jobs", help="for restore and recover")
     parser.add_argument("--latency", default="25ms")
     parser.add_argument("--base-port", type=int, default=7400)
     options = parser.parse_args()

@@ -27,16 +27,19 @@ const AUXILIARY_SUFFIXES: [&str; 3] = ["-wal", "-shm", "-journal"];
 
 const SQLITE_MAGIC: &[u8; 16] = b"SQLite format 3\0";
 
+pub const DEFAULT_JOB_COUNT: usize = 16;
+
 #[derive(clap::Args)]
 pub struct JobArguments {
-    /// The number of databases that are transferred at once
-    #[arg(long, short, value_name = "N", default_value_t = 16, value_parser = clap::value_parser!(u16).range(1..=1024))]
-    jobs: u16,
+    /// The number of databases that are transferred at once [default: 16, and for `restore` and
+    /// `cluster recover` up to 256 small ones]
+    #[arg(long, short, value_name = "N", value_parser = clap::value_parser!(u16).range(1..=1024))]
+    pub jobs: Option<u16>,
 }
 
 impl JobArguments {
     pub fn get_count(&self) -> usize {
-        self.jobs.into()
+        self.jobs.map_or(DEFAULT_JOB_COUNT, usize::from)
     }
 }
 

@@ -101,3 +101,40 @@ async fn recovery_keeps_the_initial_credential_revoked() {
     target.build_command(&["list"]).expect_failure("credential \"host\" is revoked").await;
     assert_eq!(run_command(&target, &["list", "--namespace", "default"]).await, "room");
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn recovery_ignores_the_archive_that_the_new_cluster_has_begun_at_the_same_url() {
+    let source = start_cluster().await;
+    set_value(&source, "room", "old").await;
+    create_point(&source).await;
+    let path = source.get_config_path().with_file_name("archive");
+    let url = format_path(&path);
+    let setting = pagegate_cli::local_cluster::ArchiveSetting::Table(toml::toml! { url = url });
+    let target = TestCluster::start_with(|options| options.archive = setting).await;
+    create_point(&target).await;
+    run_command(&target, &["cluster", "recover", "--from", url]).await;
+    assert_eq!(list_values(&target).await, "room=old");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn recovery_in_parts_ends_with_the_last_of_them() {
+    let (source, target) = tokio::join!(start_cluster(), TestCluster::start());
+    for index in 0..12 {
+        set_value(&source, &format!("room/{index}"), &index.to_string()).await;
+    }
+    let point = create_point(&source).await;
+    let path = source.get_config_path().with_file_name("archive");
+    let recover = |part| {
+        let arguments = ["--from", format_path(&path), "--at", &point, "--part", part];
+        target.build_command(&[&["cluster", "recover"], &arguments[..]].concat())
+    };
+    recover("4/3").expect_failure("is not K/N").await;
+    let outputs = tokio::join!(recover("1/3").expect_success(), recover("3/3").expect_success());
+    assert!(
+        outputs.0.contains("refuses hosts") && outputs.1.contains("refuses hosts"),
+        "{outputs:?}"
+    );
+    assert!(target.get_admin().fetch_map().await.unwrap().access.recovery.is_some());
+    assert!(recover("2/3").expect_success().await.starts_with("recovered 12 databases from"));
+    assert_eq!(list_values(&target).await, list_values(&source).await);
+}

@@ -61,13 +61,14 @@ pub async fn delete_in_restore(
     host.inner.delete_in_restore(name, restore_number).await
 }
 
-/// As [`Host::import`].
+/// As [`Host::import`], except that the caller limits how many run at once.
 pub async fn import_verified_file(
     host: &Host,
     path: PathBuf,
     name: DatabaseName,
 ) -> Result<(), Error> {
-    host.inner.import(name, UploadMode::Create, || SourceFile::from_verified_file(path)).await
+    let image = Arc::new(SourceFile::from_verified_file(path)?);
+    host.inner.open_upload(name, UploadMode::Create).await?.write_image(image).await
 }
 
 /// As [`Host::open_read_only`], for a copy of the file at `path`.

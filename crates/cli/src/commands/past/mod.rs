@@ -1,6 +1,7 @@
 //! The commands that read databases of the past from the archive.
 
 mod export;
+mod jobs;
 mod recover;
 mod restore;
 mod restore_record;

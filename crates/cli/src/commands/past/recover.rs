@@ -3,8 +3,9 @@
 //! The cluster's map names that point until every database is stored, and the nodes refuse hosts
 //! meanwhile. Each import is atomic, so a repeated run only skips the databases that exist.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::path::Path;
+use std::str::FromStr;
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
@@ -18,6 +19,7 @@ use pagegate_controller::message::OperatorRequest;
 use pagegate_protocol::NamespaceId;
 use pagegate_protocol::access::{CredentialEntry, HostIdentity, Label, Recovery};
 
+use super::jobs::Jobs;
 use super::{CONCURRENT_LISTING_COUNT, Downloads, ScratchDirectory, describe_point};
 use crate::admin::AdminClient;
 use crate::cluster_status::NodeReport;
@@ -41,17 +43,47 @@ pub struct RecoverArguments {
     /// consistent point, or that of an interrupted recovery]
     #[arg(long = "at", value_name = "POINT")]
     selector: Option<PointSelector>,
+    /// Copy only part K of N, so that N machines share the work. Give each the same --at. The last to
+    /// finish ends the recovery
+    #[arg(long, value_name = "K/N", default_value = "1/1")]
+    part: Part,
     #[command(flatten)]
     jobs: JobArguments,
 }
 
+/// A range of the placement keys.
+#[derive(Clone, Copy)]
+struct Part {
+    index: u32,
+    count: u32,
+}
+
+impl Part {
+    fn contains(self, database: &ArchivedDatabase) -> bool {
+        (u64::from(database.name.to_placement_key()) * u64::from(self.count)) >> 32
+            == u64::from(self.index)
+    }
+}
+
+impl FromStr for Part {
+    type Err = String;
+
+    fn from_str(text: &str) -> Result<Self, String> {
+        let parse = || {
+            let (number, count) = text.split_once('/')?;
+            let (index, count) = (number.parse::<u32>().ok()?.checked_sub(1)?, count.parse().ok()?);
+            (index < count).then_some(Self { index, count })
+        };
+        parse().ok_or_else(|| format!("part {text:?} is not K/N with 1 <= K <= N"))
+    }
+}
+
 pub async fn recover_cluster(config_path: &Path, arguments: RecoverArguments) -> Result<()> {
-    let (url, selector, job_count) =
-        (&arguments.url, arguments.selector, arguments.jobs.get_count());
+    let (url, selector, part) = (&arguments.url, arguments.selector, arguments.part);
     let admin = AdminClient::from_file(config_path)?;
     let map = admin.fetch_map().await?;
     let (unfinished, own_id) = (map.access.recovery.clone(), map.cluster_id);
-    let archive = Archive::discover(url).await?;
+    let archive = Archive::discover_other(url, own_id).await?;
     ensure!(
         Some(archive.get_cluster_id()) != own_id,
         "{url} is this cluster's own archive; use `pagegate restore`, or recover into a new cluster"
@@ -81,7 +113,13 @@ pub async fn recover_cluster(config_path: &Path, arguments: RecoverArguments) ->
             if let Some(database) =
                 connect_admin_host(config_path, namespace).await?.list("").await?.first()
             {
-                bail!("the cluster is not empty: it has database {:?}", database.name.as_str());
+                // Another part may have begun meanwhile.
+                let is_recovering = admin.fetch_map().await?.access.recovery.is_some();
+                ensure!(
+                    is_recovering,
+                    "the cluster is not empty: it has database {:?}",
+                    database.name.as_str()
+                );
             }
         }
     }
@@ -95,30 +133,47 @@ pub async fn recover_cluster(config_path: &Path, arguments: RecoverArguments) ->
     repeat_initial_revocation(&admin, &archive).await?;
 
     let (database_count, downloads) =
-        (databases.values().map(Vec::len).sum(), Downloads::default());
-    let progress = downloads.start_progress("recovered", database_count);
+        (databases.values().map(Vec::len).sum::<usize>(), Downloads::default());
+    let own_count = databases.values().flatten().filter(|it| part.contains(it)).count();
+    let progress = downloads.start_progress("recovered", own_count);
     let copy = RecoveryCopy {
         downloads,
         progress,
         directory: ScratchDirectory::create(config_path)?,
-        job_count,
+        jobs: Jobs::new(&arguments.jobs),
+        part,
     };
     let copy_all = async {
-        for (id, namespace) in namespaces {
-            let host = connect_admin_host(config_path, namespace).await?;
-            copy.copy_databases(&host, databases.get(&id).map_or(&[], Vec::as_slice)).await?;
+        let get_databases = |id| databases.get(id).map_or(&[][..], Vec::as_slice);
+        for (id, namespace) in &namespaces {
+            let host = connect_admin_host(config_path, namespace.clone()).await?;
+            copy.copy_databases(&host, get_databases(id)).await?;
         }
-        Ok(())
+        // Of two parts that finish at once, at least one lists after both have stored everything.
+        let mut missing_count = 0;
+        for (id, namespace) in namespaces.iter().filter(|_| part.count > 1) {
+            let host = connect_admin_host(config_path, namespace.clone()).await?;
+            let stored: BTreeSet<_> = host.list("").await?.into_iter().map(|it| it.name).collect();
+            missing_count +=
+                get_databases(id).iter().filter(|it| !stored.contains(&it.name)).count();
+        }
+        Ok(missing_count)
     };
     let signal = listen_for_shutdown()?;
     let result = tokio::select! {
         result = copy_all => result,
         () = signal => Err(anyhow::anyhow!("it was interrupted by a signal")),
     };
-    result.context(
+    let missing_count = result.context(
         "the recovery is incomplete, and the cluster refuses hosts; run this command again",
     )?;
     drop(copy);
+    if missing_count > 0 {
+        return print_line(format_args!(
+            "recovered {own_count} databases; the cluster refuses hosts until other parts have copied \
+             {missing_count} more"
+        ));
+    }
     publish_change(&admin, OperatorRequest::UpdateRecovery(recovery, None)).await?;
     print_line(format_args!(
         "recovered {database_count} databases from point {}",
@@ -198,7 +253,8 @@ struct RecoveryCopy {
     downloads: Downloads,
     progress: Progress,
     directory: ScratchDirectory,
-    job_count: usize,
+    jobs: Jobs,
+    part: Part,
 }
 
 impl RecoveryCopy {
@@ -211,18 +267,21 @@ impl RecoveryCopy {
                 "database {:?} is not that of the point; delete it with the option --namespace",
                 stored.name.as_str()
             );
-            self.progress.count_database();
         }
-        let databases = stream::iter(databases.iter().filter(|it| missing.contains_key(&it.name)));
-        databases
+        let own_databases = databases.iter().filter(|it| self.part.contains(it));
+        let (pending, stored): (Vec<_>, Vec<_>) =
+            own_databases.partition(|it| missing.contains_key(&it.name));
+        stored.iter().for_each(|_| self.progress.count_database());
+        stream::iter(pending)
             .map(|it| self.copy_database(host, it))
-            .buffer_unordered(self.job_count)
+            .buffer_unordered(self.jobs.max_count)
             .try_collect()
             .await
     }
 
     async fn copy_database(&self, host: &Host, database: &ArchivedDatabase) -> Result<()> {
         let (path, name) = (self.directory.get_path(database.id), &database.name);
+        let _permit = self.jobs.admit_transfer(database.file_size).await;
         self.downloads.write_file(database, &path).await?;
         match import_verified_file(host, path.clone(), name.clone()).await {
             // The import of an interrupted run has taken effect after the listing.

@@ -20,6 +20,7 @@ use pagegate::{Error, Host};
 use pagegate_archive::{ArchivedDatabase, Point, PointSelector};
 use pagegate_protocol::restore::{Restore as RestoreRecord, RestoreRequest, hash_selection};
 
+use super::jobs::Jobs;
 use super::restore_record::{
     begin_restore, cancel_restore, end_restore, set_undo_point, wait_until_superseded,
 };
@@ -98,7 +99,7 @@ pub async fn restore_databases(config_path: &Path, options: RestoreArguments) ->
         host,
         prefixes,
         directory: ScratchDirectory::create(config_path)?,
-        job_count: options.jobs.get_count(),
+        jobs: Jobs::new(&options.jobs),
     };
     restore.run(&mut targets, request).await?;
     let deleted_count = targets.iter().filter(|target| target.archived.is_none()).count();
@@ -166,7 +167,7 @@ struct Restore {
     /// Empty unless the restore is recursive.
     prefixes: Vec<String>,
     directory: ScratchDirectory,
-    job_count: usize,
+    jobs: Jobs,
 }
 
 impl Restore {
@@ -256,10 +257,14 @@ impl Restore {
         let target_count = fenced.len();
         let progress = start_progress(&self.host, "restored", target_count);
         let apply = |(target, replacement): (Target, _)| async move {
+            let _permit = self
+                .jobs
+                .admit_transfer(target.archived.as_ref().map_or(0, |it| it.file_size))
+                .await;
             let result = self.apply_target(&target, replacement, number).await;
             result.with_context(|| format!("cannot restore {:?}", target.name.as_str()))
         };
-        let mut results = stream::iter(fenced).map(apply).buffer_unordered(self.job_count);
+        let mut results = stream::iter(fenced).map(apply).buffer_unordered(self.jobs.max_count);
         let mut failure_count = 0;
         while let Some(result) = results.next().await {
             match result {
@@ -279,13 +284,14 @@ impl Restore {
             (Downloads::default(), targets.iter().flat_map(|it| &it.archived));
         let progress = downloads.start_progress("downloaded", databases.clone().count());
         let download = async |database: &ArchivedDatabase| {
+            let _permit = self.jobs.admit_transfer(database.file_size).await;
             downloads.write_file(database, &self.directory.get_path(database.id)).await?;
             progress.count_database();
             anyhow::Ok(())
         };
         let result = stream::iter(databases)
             .map(download)
-            .buffer_unordered(self.job_count)
+            .buffer_unordered(self.jobs.max_count)
             .try_collect::<()>();
         result.await
     }
@@ -302,6 +308,7 @@ impl Restore {
             if let Some(present) = point.find_database(target.id).await?
                 && target.archived.as_ref().map(get_commit) != Some(get_commit(&present))
             {
+                let _permit = self.jobs.admit_transfer(present.file_size).await;
                 let result = downloads.verify_file(&present).await;
                 if let Some(error) = result.as_ref().err().and_then(|it| it.downcast_ref()) {
                     // Without the right to write, the scrub finds the damage later.
@@ -315,7 +322,7 @@ impl Restore {
             progress.count_database();
             anyhow::Ok(())
         };
-        stream::iter(targets).map(verify).buffer_unordered(self.job_count).try_collect().await
+        stream::iter(targets).map(verify).buffer_unordered(self.jobs.max_count).try_collect().await
     }
 
     /// Fences `targets` for the restore `number`, or 0 for none, and adds the databases that have been created under the prefixes since they
