@@ -107,6 +107,17 @@ at least 512 KiB, which bounds a node at 16 requests per second.
   wait only once, for 16 s at the default rate.
 - A leader without a route to the bucket now delegates the points to a node that can write the probe. Moving Raft's leadership would have served only if a voter had a route.
 
+## The first copy at full size
+
+950 GiB from 180 nodes to 48 MinIO machines took 13 points and ten minutes.
+
+- While MinIO answered 429, each point failed 3,000 to 3,800 of the 4,096 shards. A part had five attempts, which ended after 0.6 to 5 s, and its failure discarded the layer. Transfers now retry for a minute with a
+  random backoff, which also lowers the requests in flight. Probes and listings still fail within seconds, so an outage is reported as early as before.
+- Then 1,703, 412, 85 and 7 shards were late in consecutive points of 47 s, while most nodes were idle. The shards of a late archiver now go to the other members for ten minutes, and those that are behind are spread
+  evenly. Copying across the boundary of a point was not built: the nodes stop for only about 2 of the 47 s.
+
+Neither change has been measured at that size.
+
 ## Former clusters
 
 The map lists the clusters from which this one was restored or recovered, and their manifests list their own predecessors. Only those expire, and only at the cluster's own URL: a staging

@@ -3,7 +3,7 @@
 use std::error::Error;
 use std::ops::Range;
 use std::sync::Arc;
-use std::time::{Duration, SystemTime};
+use std::time::SystemTime;
 
 use bytes::Bytes;
 use futures_util::{StreamExt, TryStreamExt, stream};
@@ -12,11 +12,10 @@ use object_store::prefix::PrefixStore;
 use object_store::{GetOptions, GetRange, ObjectStore, ObjectStoreExt, PutPayload};
 use pagegate_protocol::ClusterId;
 
+use crate::location::{CONTROL_LIMITS, RequestLimits, TRANSFER_LIMITS};
 use crate::manifest::MANIFEST_PREFIX;
 use crate::{ArchiveError, ArchiveUrl};
 
-/// It also bounds a directory on a file system that hangs.
-const REQUEST_TIMEOUT: Duration = Duration::from_secs(30);
 /// The object that the leader rewrites before each point. It is the only one that changes.
 const PROBE_KEY: &str = "probe";
 /// The reason of an error of [`Archive::check_probe`].
@@ -33,7 +32,10 @@ const DELETE_BATCH_LENGTH: usize = 1000;
 /// The archive of one cluster.
 #[derive(Clone, Debug)]
 pub struct Archive {
+    /// With [`CONTROL_LIMITS`].
     store: Arc<dyn ObjectStore>,
+    /// With [`TRANSFER_LIMITS`].
+    transfer_store: Arc<dyn ObjectStore>,
     url: ArchiveUrl,
     cluster_id: ClusterId,
 }
@@ -53,28 +55,77 @@ fn build_unavailable_error(url: &ArchiveUrl, error: &dyn Error) -> ArchiveError 
     if let Some(root) = root.map(ToString::to_string).filter(|root| !reason.contains(root)) {
         reason = format!("{reason}: {root}");
     }
-    ArchiveError::Unavailable { url: url.to_string(), reason }
+    ArchiveError::Unavailable { url: url.to_string(), reason: abbreviate_body(&reason) }
+}
+
+/// Replaces the XML of an S3 error, with which `reason` may end, by its code and message.
+fn abbreviate_body(reason: &str) -> String {
+    let Some((head, body)) = reason.split_once("<?xml") else { return reason.replace('\n', " ") };
+    let find_element = |name| {
+        body.split_once(&format!("<{name}>"))?.1.split_once(&format!("</{name}>")).map(|it| it.0)
+    };
+    let texts: Vec<_> = ["Code", "Message"].into_iter().filter_map(find_element).collect();
+    format!("{head}{}", texts.join(": "))
 }
 
 async fn run_request<T>(
     url: &ArchiveUrl,
     request: impl Future<Output = object_store::Result<T>>,
 ) -> Result<T, ArchiveError> {
-    match tokio::time::timeout(REQUEST_TIMEOUT, request).await {
+    run_limited_request(url, CONTROL_LIMITS, request).await
+}
+
+async fn run_limited_request<T>(
+    url: &ArchiveUrl,
+    RequestLimits { timeout, .. }: RequestLimits,
+    request: impl Future<Output = object_store::Result<T>>,
+) -> Result<T, ArchiveError> {
+    match tokio::time::timeout(timeout, request).await {
         Ok(result) => result.map_err(|error| build_unavailable_error(url, &error)),
         Err(_) => Err(ArchiveError::Unavailable {
             url: url.to_string(),
-            reason: format!("no response within {REQUEST_TIMEOUT:?}"),
+            reason: format!("no response within {timeout:?}"),
         }),
+    }
+}
+
+/// Returns `None` if the object is missing, and fewer bytes if it ends before `range` does.
+async fn read_object(
+    store: &dyn ObjectStore,
+    key: &str,
+    range: Option<Range<u64>>,
+) -> object_store::Result<Option<Bytes>> {
+    let (path, start) = (Path::from(key), range.as_ref().map(|range| range.start));
+    let options = GetOptions { range: range.map(GetRange::Bounded), ..GetOptions::default() };
+    match store.get_opts(&path, options).await {
+        Ok(result) => result.bytes().await.map(Some),
+        Err(object_store::Error::NotFound { .. }) => Ok(None),
+        Err(error) if start.is_none() => Err(error),
+        // No error type says that a range starts beyond a truncated object.
+        Err(error) => match store.head(&path).await {
+            Ok(metadata) if Some(metadata.size) <= start => Ok(Some(Bytes::new())),
+            _ => Err(error),
+        },
     }
 }
 
 impl Archive {
     /// Sends no request. A directory must exist.
     pub fn open(url: &ArchiveUrl, cluster_id: ClusterId) -> Result<Self, ArchiveError> {
-        let store = url.build_store().map_err(|error| build_unavailable_error(url, &error))?;
-        let store = Arc::new(PrefixStore::new(store, cluster_id.to_string()));
-        Ok(Self { store, url: url.clone(), cluster_id })
+        Self::open_prefix(url, &cluster_id.to_string(), cluster_id)
+    }
+
+    fn open_prefix(
+        url: &ArchiveUrl,
+        prefix: &str,
+        cluster_id: ClusterId,
+    ) -> Result<Self, ArchiveError> {
+        let build_store = |limits| match url.build_store(limits) {
+            Ok(store) => Ok(Arc::new(PrefixStore::new(store, prefix))),
+            Err(error) => Err(build_unavailable_error(url, &error)),
+        };
+        let (store, transfer_store) = (build_store(CONTROL_LIMITS)?, build_store(TRANSFER_LIMITS)?);
+        Ok(Self { store, transfer_store, url: url.clone(), cluster_id })
     }
 
     /// As [`Self::open`], but creates a missing directory.
@@ -91,7 +142,17 @@ impl Archive {
 
     /// Opens the only archive under `url`, or the one whose cluster id ends `url`.
     pub async fn discover(url: &ArchiveUrl) -> Result<Self, ArchiveError> {
-        let store = url.build_store().map_err(|error| build_unavailable_error(url, &error))?;
+        Self::discover_other(url, None).await
+    }
+
+    /// As [`Self::discover`], but ignores the archive of `own_id` if there is another.
+    pub async fn discover_other(
+        url: &ArchiveUrl,
+        own_id: Option<ClusterId>,
+    ) -> Result<Self, ArchiveError> {
+        let store = url
+            .build_store(CONTROL_LIMITS)
+            .map_err(|error| build_unavailable_error(url, &error))?;
         let path = match url {
             ArchiveUrl::Directory(path) => path.to_string_lossy(),
             ArchiveUrl::S3(url) => url.path().into(),
@@ -99,9 +160,12 @@ impl Archive {
         let last_component = path.trim_end_matches('/').rsplit('/').next().unwrap_or_default();
         let listing = run_request(url, store.list_with_delimiter(None)).await?;
         let names = listing.common_prefixes.iter().filter_map(Path::filename);
-        let ids: Vec<ClusterId> = names.filter_map(|name| name.parse().ok()).collect();
+        let mut ids: Vec<ClusterId> = names.filter_map(|name| name.parse().ok()).collect();
+        if ids.len() > 1 {
+            ids.retain(|id| Some(*id) != own_id);
+        }
         match (&ids[..], last_component.parse()) {
-            ([], Ok(cluster_id)) => Ok(Self { store, url: url.clone(), cluster_id }),
+            ([], Ok(cluster_id)) => Self::open_prefix(url, "", cluster_id),
             ([], Err(_)) => Err(ArchiveError::Missing(format!("{url} holds no archive"))),
             ([cluster_id], _) => Self::open(url, *cluster_id),
             _ => Err(ArchiveError::Missing(format!(
@@ -121,7 +185,8 @@ impl Archive {
 
     /// Writes `token` to the probe object, and returns the bucket's time.
     pub async fn write_probe(&self, token: u64) -> Result<SystemTime, ArchiveError> {
-        self.write_object(PROBE_KEY, format!("{token:016x}\n").into()).await?;
+        let (path, payload) = (PROBE_KEY.into(), format!("{token:016x}\n").into());
+        run_request(&self.url, self.store.put(&path, payload)).await?;
         self.find_probe_time()
             .await?
             .ok_or_else(|| ArchiveError::from_damage(PROBE_KEY, "is missing"))
@@ -149,7 +214,8 @@ impl Archive {
     /// Fails unless this process sees the result of [`Self::write_probe`] with `token`. A directory
     /// that the nodes do not share would otherwise give points that nobody can read.
     pub async fn check_probe(&self, token: u64) -> Result<(), ArchiveError> {
-        match self.read_object(PROBE_KEY, None).await? {
+        let read = read_object(&*self.store, PROBE_KEY, None);
+        match run_request(&self.url, read).await? {
             Some(bytes) if bytes == format!("{token:016x}\n") => Ok(()),
             _ => Err(ArchiveError::Unavailable {
                 url: self.url.to_string(),
@@ -185,29 +251,10 @@ impl Archive {
         key: &str,
         payload: PutPayload,
     ) -> Result<(), ArchiveError> {
-        run_request(&self.url, self.store.put(&key.into(), payload)).await.map(drop)
-    }
-
-    /// Returns `None` if the object is missing, and fewer bytes if it ends before `range` does.
-    async fn read_object(
-        &self,
-        key: &str,
-        range: Option<Range<u64>>,
-    ) -> Result<Option<Bytes>, ArchiveError> {
-        let (path, start) = (Path::from(key), range.as_ref().map(|range| range.start));
-        let options = GetOptions { range: range.map(GetRange::Bounded), ..GetOptions::default() };
-        let request = async {
-            match self.store.get_opts(&path, options).await {
-                Ok(result) => result.bytes().await.map(Some),
-                Err(object_store::Error::NotFound { .. }) => Ok(None),
-                // No error type says that a range starts beyond a truncated object.
-                Err(error) => match self.store.head(&path).await {
-                    Ok(metadata) if Some(metadata.size) <= start => Ok(Some(Bytes::new())),
-                    _ => Err(error),
-                },
-            }
-        };
-        run_request(&self.url, request).await
+        let path = key.into();
+        run_limited_request(&self.url, TRANSFER_LIMITS, self.transfer_store.put(&path, payload))
+            .await
+            .map(drop)
     }
 
     /// Reads an object or its `range`, and returns the result of `verify`.
@@ -218,7 +265,8 @@ impl Archive {
         verify: impl Fn(Bytes) -> Result<T, ArchiveError>,
     ) -> Result<T, ArchiveError> {
         for attempt in 1.. {
-            let bytes = self.read_object(key, range.clone()).await?;
+            let read = read_object(&*self.transfer_store, key, range.clone());
+            let bytes = run_limited_request(&self.url, TRANSFER_LIMITS, read).await?;
             match verify(bytes.ok_or_else(|| ArchiveError::from_damage(key, "is missing"))?) {
                 Err(error) if error.is_damage() && attempt < READ_ATTEMPT_COUNT => {}
                 result => return result,

@@ -6,17 +6,41 @@ use std::str::FromStr;
 use std::sync::Arc;
 use std::time::Duration;
 
-use object_store::aws::AmazonS3Builder;
+use humantime::format_duration;
+use object_store::aws::{AmazonS3Builder, AmazonS3ConfigKey};
 use object_store::local::LocalFileSystem;
 use object_store::prefix::PrefixStore;
-use object_store::{ObjectStore, RetryConfig};
+use object_store::{BackoffConfig, ClientConfigKey, ObjectStore, RetryConfig};
 use serde::{Deserialize, Serialize};
 use url::Url;
 
-/// A failed request is repeated for this long. The next point tries again anyway.
-const RETRY_TIMEOUT: Duration = Duration::from_secs(10);
-const MAX_RETRY_COUNT: usize = 4;
+/// The delay before a request is repeated is random, and grows to this. So fewer requests are in flight
+/// for as long as the bucket throttles them.
+const MAX_BACKOFF: Duration = Duration::from_secs(3);
 const S3_PARAMETERS: [&str; 2] = ["endpoint", "region"];
+
+/// How long a kind of request may take.
+#[derive(Clone, Copy)]
+pub(crate) struct RequestLimits {
+    /// With all attempts. It also bounds a directory on a file system that hangs.
+    pub timeout: Duration,
+    retry_timeout: Duration,
+    max_retry_count: usize,
+}
+
+/// For probes, listings and deletions. These report a bucket that is down, and are repeated by the next point.
+pub(crate) const CONTROL_LIMITS: RequestLimits = RequestLimits {
+    timeout: Duration::from_secs(30),
+    retry_timeout: Duration::from_secs(10),
+    max_retry_count: 6,
+};
+
+/// For all other reads and writes, one of whose failures discards a whole layer or stops a restore.
+pub(crate) const TRANSFER_LIMITS: RequestLimits = RequestLimits {
+    timeout: Duration::from_secs(75),
+    retry_timeout: Duration::from_secs(60),
+    max_retry_count: usize::MAX,
+};
 
 /// `s3://BUCKET/PREFIX`, optionally with `?endpoint=URL&region=NAME`, or the path of a directory.
 /// It holds no secret: credentials come from the `AWS_*` variables of each process.
@@ -28,7 +52,10 @@ pub enum ArchiveUrl {
 }
 
 impl ArchiveUrl {
-    pub(crate) fn build_store(&self) -> object_store::Result<Arc<dyn ObjectStore>> {
+    pub(crate) fn build_store(
+        &self,
+        limits: RequestLimits,
+    ) -> object_store::Result<Arc<dyn ObjectStore>> {
         let url = match self {
             Self::Directory(path) => {
                 return Ok(Arc::new(LocalFileSystem::new_with_prefix(path)?.with_fsync(true)));
@@ -39,12 +66,16 @@ impl ArchiveUrl {
         #[allow(deprecated, reason = "the alternative needs a second cryptography library")]
         let _ = rustls::crypto::ring::default_provider().install_default();
         let retry = RetryConfig {
-            max_retries: MAX_RETRY_COUNT,
-            retry_timeout: RETRY_TIMEOUT,
-            ..RetryConfig::default()
+            max_retries: limits.max_retry_count,
+            retry_timeout: limits.retry_timeout,
+            backoff: BackoffConfig { max_backoff: MAX_BACKOFF, ..BackoffConfig::default() },
         };
         let mut builder = AmazonS3Builder::from_env()
             .with_bucket_name(url.host_str().expect("the parser requires a bucket"))
+            .with_config(
+                AmazonS3ConfigKey::Client(ClientConfigKey::Timeout),
+                format_duration(limits.timeout).to_string(),
+            )
             .with_retry(retry);
         for (name, value) in url.query_pairs() {
             builder = match &*name {

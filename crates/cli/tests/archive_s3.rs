@@ -6,12 +6,16 @@ mod minio;
 mod points;
 mod support;
 
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::SeqCst};
 use std::time::{Duration, SystemTime};
 
 use pagegate_archive::{Archive, PointId, PointSelector, Requirement, Retention, Tier, WriterId};
 use pagegate_cli::cluster_files::build_archive_table;
 use pagegate_cli::local_cluster::ArchiveSetting;
 use rustix::process::Signal;
+use tokio::io::{AsyncBufReadExt, AsyncWriteExt, BufReader};
+use tokio::net::{TcpListener, TcpStream};
 
 use self::minio::Minio;
 use self::points::{Ring, open_point};
@@ -22,7 +26,69 @@ use self::support::{TIMEOUT, TestCluster};
 fn points_in_s3_survive_its_outage_and_the_loss_of_the_cluster() {
     // SAFETY: no other thread reads the environment yet.
     unsafe { minio::set_static_credentials() };
-    tokio::runtime::Runtime::new().unwrap().block_on(run_test());
+    tokio::runtime::Runtime::new()
+        .unwrap()
+        .block_on(async { tokio::join!(run_test(), run_throttling_test()) });
+}
+
+/// The proxy answers each request for a layer with 429, as a bucket that throttles does, until it has
+/// refused `REFUSAL_COUNT` of them.
+async fn run_throttling_test() {
+    const REFUSAL_COUNT: usize = 10;
+    const BODY: &str =
+        "<?xml version=\"1.0\"?>\n<Error><Code>SlowDown</Code><Message>Wait</Message></Error>";
+    let minio = Minio::start().await;
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let (target, own_address) = (minio.address, listener.local_addr().unwrap());
+    let url = minio.url.to_string().replace(&target.to_string(), &own_address.to_string());
+    // The number of refusals that remain, and whether they apply to every key.
+    let throttle = Arc::new((AtomicUsize::new(0), AtomicBool::new(false)));
+    let shared_throttle = throttle.clone();
+    tokio::spawn(async move {
+        while let Ok((client, _)) = listener.accept().await {
+            let throttle = shared_throttle.clone();
+            tokio::spawn(async move {
+                let mut client = BufReader::new(client);
+                let mut head = String::new();
+                while !head.ends_with("\r\n\r\n") && client.read_line(&mut head).await? > 0 {}
+                let take_refusal =
+                    || throttle.0.fetch_update(SeqCst, SeqCst, |it| it.checked_sub(1));
+                if (throttle.1.load(SeqCst) || head.contains("/layers/")) && take_refusal().is_ok()
+                {
+                    let length = BODY.len();
+                    let reply = format!(
+                        "HTTP/1.1 429 Too Many Requests\r\nconnection: close\r\ncontent-length: {length}\r\n\r\n{BODY}"
+                    );
+                    client.write_all(reply.as_bytes()).await?;
+                    return tokio::io::copy(&mut client, &mut tokio::io::sink()).await.map(drop);
+                }
+                // Each request then has a connection of its own.
+                let mut server = TcpStream::connect(target).await?;
+                server
+                    .write_all(head.replacen("\r\n", "\r\nconnection: close\r\n", 1).as_bytes())
+                    .await?;
+                tokio::io::copy_bidirectional(&mut client, &mut server).await.map(drop)
+            });
+        }
+    });
+    let table = build_archive_table(url.parse::<pagegate_archive::ArchiveUrl>().unwrap());
+    let cluster = TestCluster::start_with(|it| it.archive = ArchiveSetting::Table(table)).await;
+    cluster.get_admin().create_point(TIMEOUT).await.unwrap();
+    cluster.run_sql("room", "CREATE TABLE t AS SELECT 7;").await;
+
+    throttle.0.store(REFUSAL_COUNT, SeqCst);
+    let result = cluster.get_admin().take_point(false).await.unwrap().unwrap();
+    assert_eq!((result.problem, throttle.0.load(SeqCst)), (None, 0));
+    throttle.0.store(REFUSAL_COUNT, SeqCst);
+    let shell = cluster.build_command(&["sql", "room", "--at", "latest"]);
+    assert_eq!(shell.with_input("SELECT * FROM t;").expect_success().await, "7\n");
+
+    throttle.1.store(true, SeqCst);
+    throttle.0.store(usize::MAX, SeqCst);
+    cluster
+        .build_command(&["history"])
+        .expect_failure("429 Too Many Requests: SlowDown: Wait")
+        .await;
 }
 
 async fn run_test() {

@@ -147,6 +147,11 @@ impl Controller {
         self.leader_status.lock().is_some()
     }
 
+    /// Waits for the current change of the map, and delays the next until the result is dropped.
+    pub async fn suspend_changes(&self) -> tokio::sync::MutexGuard<'_, ()> {
+        self.proposal_lock.lock().await
+    }
+
     /// Returns whether a second process of any node has recently tried to start.
     pub fn has_refused_process(&self) -> bool {
         !self.processes.list_duplicated_ids().is_empty()

@@ -240,11 +240,13 @@ impl Node {
         if let Some(refusal) = self.refuse_open(&request) {
             return self.outbox.send_reply(connection, &refusal);
         }
+        self.pin_truncated_log(&request);
         self.replica.handle_request(connection, role, request, now, &mut self.outbox);
     }
 
     pub fn handle_reply(&mut self, peer: NodeId, reply: Reply, now: Duration) {
         self.has_found_successor |= self.replica.is_superseded(&reply);
+        self.pin_copied_logs(&reply);
         match reply {
             Reply::Map(map) => self.install_map_or_log(map),
             // Each step of a restart writes to the WAL. The replica asks its peers again.

@@ -34,7 +34,7 @@ pub struct Minio {
     pub process: Child,
     pub url: ArchiveUrl,
     pub directory: TempDir,
-    address: SocketAddr,
+    pub address: SocketAddr,
 }
 
 impl Minio {

@@ -2,7 +2,7 @@
 //!
 //! A *pin* holds a log's layers and the patches on top of them. It delays no checkpoint, only the
 //! release of that memory and the removal of files. From a pause on, every log is pinned at its saved
-//! head before it is folded. The archiver then *reserves* each head that it needs on one member, and
+//! head before it is folded, or its records are replaced. The archiver then *reserves* each head that it needs on one member, and
 //! releases the others.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -22,9 +22,11 @@ use crate::Directory;
 use crate::pages::{Entry, IndexCache, PageError, Source, StoredView};
 
 /// The times after a pause at which its pins end, in case no archiver releases them.
-const SAVED_HEAD_TIMEOUT: Duration = Duration::from_secs(30);
-const RESERVATION_TIMEOUT: Duration = Duration::from_secs(120);
+const SAVED_HEAD_TIMEOUT: Duration = Duration::from_secs(90);
+const RESERVATION_TIMEOUT: Duration = Duration::from_secs(180);
 const SCARCE_SPACE_TIMEOUT: Duration = Duration::from_secs(3);
+/// Beyond this many reservations, as in the first point of idle databases, an unchanged log gets no pin.
+const MAX_EAGER_PIN_COUNT: usize = 32 << 10;
 
 /// Where the next slice of a [`PinnedLog`] begins. The default is the start.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -118,7 +120,6 @@ pub struct Pins {
     pins_saved_heads: bool,
     released_shards: BTreeSet<ShardId>,
     saved: BTreeMap<DatabaseId, PinnedLog>,
-    /// A log that has not changed needs no pin yet.
     reserved: BTreeMap<DatabaseId, (HeadRequest, Option<PinnedLog>)>,
 }
 
@@ -127,16 +128,19 @@ impl Pins {
         std::mem::replace(self, Self { pause_time: now, pins_saved_heads: true, ..Self::default() })
     }
 
+    /// Returns whether the reservations of the last pause have expired.
+    pub fn has_ended(&self, is_space_scarce: bool, now: Duration) -> bool {
+        let timeout = if is_space_scarce { SCARCE_SPACE_TIMEOUT } else { RESERVATION_TIMEOUT };
+        now.saturating_sub(self.pause_time) >= timeout
+    }
+
     /// Ends the pins that have lasted too long, or whose files the disk needs.
     pub fn expire_pins(&mut self, is_space_scarce: bool, now: Duration) -> Self {
-        let age = now.saturating_sub(self.pause_time);
-        let is_expired =
-            |timeout| age >= if is_space_scarce { SCARCE_SPACE_TIMEOUT } else { timeout };
-        let mut ended = Self::default();
-        if is_expired(SAVED_HEAD_TIMEOUT) {
+        let (has_ended, mut ended) = (self.has_ended(is_space_scarce, now), Self::default());
+        if has_ended || now.saturating_sub(self.pause_time) >= SAVED_HEAD_TIMEOUT {
             (self.pins_saved_heads, ended.saved) = (false, std::mem::take(&mut self.saved));
         }
-        if is_expired(RESERVATION_TIMEOUT) {
+        if has_ended {
             ended.reserved = std::mem::take(&mut self.reserved);
         }
         ended
@@ -172,12 +176,22 @@ impl Pins {
         replica: &Replica,
         inventory: &Inventory,
     ) {
-        if !self.pins_saved_heads && self.reserved.is_empty() {
-            return;
+        if self.pins_saved_heads || !self.reserved.is_empty() {
+            let durable_index = replica.get_log(id).map_or(0, |log| log.get_durable_index());
+            self.pin_heads_below(durable_index, id, replica, inventory);
         }
-        let durable_index = replica.get_log(id).map_or(0, |log| log.get_durable_index());
+    }
+
+    /// Pins the reserved and the saved head of the log `id`, if they precede `end_index`.
+    fn pin_heads_below(
+        &mut self,
+        end_index: u64,
+        id: DatabaseId,
+        replica: &Replica,
+        inventory: &Inventory,
+    ) {
         let pin_if_passed = |request: HeadRequest| {
-            let is_passed = request.head.position.index < durable_index;
+            let is_passed = (1..end_index).contains(&request.head.position.index);
             is_passed.then(|| PinnedLog::new(request, replica, inventory).ok()).flatten()
         };
         if let Some((request, pin @ None)) = self.reserved.get_mut(&id) {
@@ -203,9 +217,12 @@ impl Pins {
     ) -> Result<PinnedLog, &'static str> {
         let ids = request.database..=request.database;
         let reserved = self.reserved.extract_if(ids.clone(), |_, (own, _)| *own == request).next();
-        // A pin at a saved head is durable up to that head, and so serves any `since`.
-        let take_saved =
-            || Some(self.saved.extract_if(ids, |_, pin| pin.head == request.head).next()?.1);
+        // The pin of a log that lagged may know less to be durable than the archive does.
+        let serves_request = |_: &DatabaseId, pin: &mut PinnedLog| {
+            pin.head == request.head
+                && request.since.index <= pin.views.durable.0.head.position.index
+        };
+        let take_saved = || Some(self.saved.extract_if(ids, serves_request).next()?.1);
         match reserved.and_then(|(_, (_, pin))| pin).or_else(take_saved) {
             Some(pin) => Ok(pin),
             None => PinnedLog::new(request, replica, inventory),
@@ -220,15 +237,20 @@ impl Pins {
         inventory: &Inventory,
     ) -> bool {
         let Ok(pin) = self.take_pin(request, replica, inventory) else { return false };
-        // A copy from a peer can replace the records of a log that changes, without a checkpoint.
-        let has_changed =
-            replica.get_log(request.database).is_none_or(|it| it.get_head() != request.head);
-        self.reserved.insert(request.database, (request, has_changed.then_some(pin)));
+        // A copy that has arrived earlier can still replace the records, without a checkpoint.
+        let needs_pin = self.reserved.len() < MAX_EAGER_PIN_COUNT
+            || replica.get_log(request.database).is_none_or(|it| it.get_head() != request.head);
+        self.reserved.insert(request.database, (request, needs_pin.then_some(pin)));
         true
     }
 }
 
 impl Engine {
+    /// Precedes a copy or a start record that may replace records of the log `id`.
+    pub fn pin_before_replacement(&mut self, id: DatabaseId, replica: &Replica) {
+        self.checkpointer.pins.pin_heads_below(u64::MAX, id, replica, &self.inventory);
+    }
+
     /// Returns whether [`Self::take_pin`] can answer `request` later, whatever is folded meanwhile.
     pub fn reserve_head(&mut self, request: HeadRequest, replica: &Replica) -> bool {
         self.checkpointer.pins.reserve_head(request, replica, &self.inventory)

@@ -36,6 +36,8 @@ pub(super) struct Membership {
     retired: BTreeMap<ShardId, BTreeSet<NodeId>>,
     /// Those of them that the node has left as a learner, whose copy no member has relied on.
     aborted: BTreeSet<ShardId>,
+    /// The shards that the node had at the last pause, and that its point may still read. Their logs stay.
+    pub paused_shards: BTreeSet<ShardId>,
     next_retired_poll: Duration,
     last_gossip_peer: Option<NodeId>,
     next_gossip: Duration,
@@ -208,7 +210,11 @@ impl Replica {
         id: ShardId,
         output: &mut impl ReplicaOutput,
     ) {
-        let Some(complete) = self.membership.retired.get_mut(&id) else { return };
+        // The members are asked again until the point has ended.
+        let is_paused = self.membership.paused_shards.contains(&id);
+        let Some(complete) = self.membership.retired.get_mut(&id).filter(|_| !is_paused) else {
+            return;
+        };
         complete.insert(node);
         let members = self.map.get_members(id);
         let missing_count = members.iter().filter(|member| !complete.contains(member)).count();

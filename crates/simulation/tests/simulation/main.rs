@@ -26,6 +26,7 @@ mod membership;
 mod membership_safety;
 mod migration;
 mod page_store;
+mod pins;
 mod prefetches;
 mod regressions;
 mod repairs;

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use pagegate_engine::{PinnedLog, Pins, is_space_scarce};
-use pagegate_protocol::ShardId;
+use pagegate_protocol::{RecordKind, Reply, Request, ShardId};
 use pagegate_replication::instrumentation::{Bug, has_bug};
 use pagegate_replication::points::{HeadRequest, PauseId, PauseReply};
 
@@ -37,8 +37,32 @@ impl Node {
         self.engine.take_pin(request, &self.replica)
     }
 
+    pub(super) fn pin_copied_logs(&mut self, reply: &Reply) {
+        if let Reply::Copies { pieces, .. } = reply {
+            pieces
+                .iter()
+                .for_each(|it| self.engine.pin_before_replacement(it.database, &self.replica));
+        }
+    }
+
+    /// The start record of an open that has adopted another log replaces the last records of this one.
+    pub(super) fn pin_truncated_log(&mut self, request: &Request) {
+        if let Request::Append { database, record, .. } = request
+            && matches!(record.kind, RecordKind::Start { .. })
+            && self
+                .replica
+                .get_log(*database)
+                .is_some_and(|it| it.get_head().position != record.previous)
+        {
+            self.engine.pin_before_replacement(*database, &self.replica);
+        }
+    }
+
     /// See [`Pins::release_shard`].
     pub fn release_pins(&mut self, shard: ShardId, ends_reservations: bool) -> Pins {
+        if ends_reservations {
+            self.replica.release_paused_shards(|paused| paused == shard);
+        }
         self.engine.checkpointer.pins.release_shard(&self.replica, shard, ends_reservations)
     }
 
@@ -59,6 +83,10 @@ impl Node {
         if self.replica.is_memory_scarce() && !pins.needs_saved_heads(self.is_memory_full(), now) {
             self.replica.discard_saved_heads();
         }
-        self.engine.checkpointer.pins.expire_pins(is_space_scarce(&self.outbox, &self.options), now)
+        let is_scarce = is_space_scarce(&self.outbox, &self.options);
+        if self.engine.checkpointer.pins.has_ended(is_scarce, now) {
+            self.replica.release_paused_shards(|_| true);
+        }
+        self.engine.checkpointer.pins.expire_pins(is_scarce, now)
     }
 }

@@ -69,6 +69,8 @@ impl Databases {
 impl Replica {
     /// Saves the heads of all logs. The caller sends no vote until it ends the pause.
     pub fn start_pause(&mut self) {
+        let recovered = self.shards.keys().filter(|id| self.find_recovered_vote(**id).is_some());
+        self.membership.paused_shards = recovered.copied().collect();
         self.databases.pause_number += 1;
         self.databases.has_saved_heads = true;
     }
@@ -76,6 +78,11 @@ impl Replica {
     /// Lets the logs that have changed since the last pause leave memory.
     pub fn discard_saved_heads(&mut self) {
         self.databases.has_saved_heads = false;
+    }
+
+    /// Lets the node delete the logs of the shards that are `is_released`, once it has left them.
+    pub fn release_paused_shards(&mut self, is_released: impl Fn(ShardId) -> bool) {
+        self.membership.paused_shards.retain(|shard| !is_released(*shard));
     }
 
     pub fn get_pause_id(&self) -> PauseId {
@@ -112,12 +119,14 @@ impl Replica {
         } else if !self.databases.has_saved_heads {
             return Err("it has discarded the heads of the pause for lack of memory");
         }
-        // The logs of a shard that it has left, or of an abandoned history, are removed.
-        let has_same_logs = self.find_recovered_vote(shard).is_some() && {
-            let current = self.map.get_config(shard);
-            current.get_join_epoch(self.node) == config.get_join_epoch(self.node)
-                && current.history == config.history
+        // The logs of an abandoned history are removed, and after the point those of a shard that it has left.
+        let is_member = || {
+            self.find_recovered_vote(shard).is_some()
+                && self.map.get_config(shard).get_join_epoch(self.node)
+                    == config.get_join_epoch(self.node)
         };
+        let has_same_logs = (self.membership.paused_shards.contains(&shard) || is_member())
+            && self.map.get_config(shard).history == config.history;
         if !has_same_logs {
             return Err("it no longer has the logs that it had at the pause");
         }

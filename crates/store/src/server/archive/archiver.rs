@@ -22,14 +22,13 @@ use tokio::sync::OnceCell;
 use tokio::time::{Instant, sleep_until};
 
 use super::message::{
-    AssignedShard, Assignment, ListRequest, Message, Response, ShardResult, UNEXPECTED_RESPONSE,
+    AssignedShard, Assignment, CATCHING_UP, ListRequest, Message, Response, ShardResult,
+    UNEXPECTED_RESPONSE,
 };
 use super::service::{CALL_TIMEOUT, CallError};
 use super::shard_state::ShardState;
 use crate::server::Server;
 
-/// The reason of a shard for which the assignment's budget was too short.
-pub(super) const CATCHING_UP: &str = "it has more changes than one point can copy";
 /// The shards whose chains are read, or whose layers are written, at once.
 const SHARD_CONCURRENCY: usize = 8;
 /// The shards or heads in one call.
@@ -37,7 +36,12 @@ const CALL_BATCH_LENGTH: usize = 4096;
 /// The most databases that a manifest names as missing from a shard.
 const MAX_MISSING_COUNT: usize = 64;
 /// A point with few databases is not spread over its whole duration.
-const MAX_DELAY_PER_DATABASE: Duration = Duration::from_millis(40);
+const MAX_DELAY_PER_DATABASE: Duration = Duration::from_millis(200);
+/// The multiple of the budget in which a shard that is not behind may finish. Giving up would cost the
+/// whole point its consistency.
+const OVERTIME_FACTOR: u32 = 3;
+/// The most unused time that the pace makes up for, as after a slow listing.
+const MAX_BURST_DURATION: Duration = Duration::from_secs(1);
 
 /// A shard whose parent is known.
 struct ShardTask {
@@ -51,7 +55,8 @@ struct Archiver {
     server: Arc<Server>,
     archive: Archive,
     point: PointId,
-    deadline: Instant,
+    start: Instant,
+    budget: Duration,
     /// The nodes that have failed a call, and get no further one.
     unreachable_nodes: Mutex<BTreeMap<NodeId, CallError>>,
     bytes_per_s: f64,
@@ -69,7 +74,8 @@ pub(super) async fn archive_shards(
     let archiver = Archiver {
         archive: server.open_archive().await?,
         point: assignment.point,
-        deadline: now + assignment.budget,
+        start: now,
+        budget: assignment.budget,
         unreachable_nodes: Mutex::default(),
         bytes_per_s: f64::from(service.get_options()?.write_mib_per_s.get()) * f64::from(1 << 20),
         next_database_time: Mutex::new(now),
@@ -84,8 +90,8 @@ pub(super) async fn archive_shards(
 /// Reserves `duration` from `next_time` on, and returns its start.
 fn reserve_time(next_time: &Mutex<Instant>, duration: Duration) -> Instant {
     let mut next_time = next_time.lock();
-    let start = *next_time;
-    *next_time += duration;
+    let start = (*next_time).max(Instant::now() - MAX_BURST_DURATION);
+    *next_time = start + duration;
     start
 }
 
@@ -125,8 +131,8 @@ impl Archiver {
         self.release_pins(assignment, false).await;
 
         let database_count: usize = selections.iter().flatten().map(|it| it.requests.len()).sum();
-        let delay =
-            (assignment.duration / database_count.max(1) as u32).min(MAX_DELAY_PER_DATABASE);
+        let duration = assignment.duration.saturating_sub(self.start.elapsed());
+        let delay = (duration / database_count.max(1) as u32).min(MAX_DELAY_PER_DATABASE);
         let writes = tasks.into_iter().zip(selections).map(|(mut task, selection)| async move {
             let result = match selection {
                 Some(selection) => self.write_layer(&mut task, selection, delay).await,
@@ -296,11 +302,12 @@ impl Archiver {
         }
         let writer = WriterId { is_merge: false, id: self.point };
         let mut output = LayerWriter::new(&self.archive, assigned.shard, writer);
+        let budget = self.budget * if assigned.is_behind { 1 } else { OVERTIME_FACTOR };
         let (mut missing_ids, mut is_late) = (Vec::new(), false);
         let mut reason = (!selection.is_consistent).then(|| "no quorum was paused".to_owned());
         for &(request, source) in &selection.requests {
             self.wait_for_pace(&self.next_database_time, delay_per_database).await;
-            is_late = Instant::now() >= self.deadline;
+            is_late = self.start.elapsed() >= budget;
             if is_late {
                 reason = Some(CATCHING_UP.to_owned());
                 break;

@@ -45,7 +45,9 @@ impl Server {
             return Err("it has ended the delegation".to_owned());
         }
         *delegation = Delegation::Until(now + DELEGATION_DURATION);
-        self.archive.failed_archivers.lock().entry(leader).or_insert(now);
+        if !is_renewal {
+            self.archive.archivers.lock().record_failure(leader);
+        }
         Ok(())
     }
 }

@@ -15,7 +15,6 @@ use pagegate_archive::{
 use pagegate_protocol::{NodeId, ShardId};
 use tokio::sync::watch;
 
-use super::archiver::CATCHING_UP;
 use super::delegation::{delegate_points, renew_delegation};
 use super::maintenance::maintain_archive;
 use super::message::{
@@ -32,11 +31,7 @@ const POLL_INTERVAL: Duration = Duration::from_millis(100);
 const MIN_RETRY_DELAY: Duration = Duration::from_secs(1);
 /// How long damage is reported after it was found.
 const DAMAGE_REPORT_DURATION: Duration = Duration::from_hours(24);
-/// A node that has failed an assignment, as without a route to the bucket, gets none for this long if
-/// another member can take it.
-const AVOIDANCE_DURATION: Duration = Duration::from_mins(10);
-/// An archiver gets three quarters of the interval, within these limits. The work for a periodic point
-/// is spread over two thirds of that.
+/// An archiver that takes longer than three quarters of the interval, within these limits, is late.
 const MIN_TIME_BUDGET: Duration = Duration::from_secs(5);
 const MAX_TIME_BUDGET: Duration = Duration::from_secs(45);
 
@@ -174,34 +169,19 @@ async fn take_point(
     let point = PointId::new(sequence + 1, rand::random());
     let pause = pause_nodes(server).await;
     let mut shards = build_parent_shards(&pause, parent.as_ref(), &markers);
-    let parent = parent.map(|parent| parent.summary);
+    let parent_map = parent.as_ref().map(|parent| &*parent.map);
+    let assignments = server.archive.archivers.lock().assign_shards(&pause, parent_map, &shards);
     let budget = (options.interval * 3 / 4).clamp(MIN_TIME_BUDGET, MAX_TIME_BUDGET);
-    let duration = if is_urgent { Duration::ZERO } else { budget.min(options.interval) * 2 / 3 };
-    let assignments = {
-        let mut failed_archivers = server.archive.failed_archivers.lock();
-        failed_archivers.retain(|_, time| time.elapsed() < AVOIDANCE_DURATION);
-        assign_shards(&pause, &shards, |node| failed_archivers.contains_key(node))
+    let duration = match is_urgent {
+        true => Duration::ZERO,
+        false => compute_duration(server, options.interval, budget),
     };
-    let calls = assignments.into_iter().map(|(node, shards)| async move {
-        let ids: Vec<_> = shards.iter().map(|assigned| assigned.shard).collect();
-        let message =
-            Message::Archive(Assignment { point, probe_token, parent, duration, budget, shards });
-        let results = match server.call_while_responsive(node, message).await {
-            Ok(Response::Archived(results)) if results.len() == ids.len() => Ok(results),
-            Ok(_) => Err(UNEXPECTED_RESPONSE.to_owned()),
-            // Directories that are not shared must stay an error, or the leader's would get everything.
-            Err(CallError::Refused(reason)) if !reason.ends_with(UNSHARED_ARCHIVE) => {
-                server.archive.failed_archivers.lock().insert(node, Instant::now());
-                Err(reason)
-            }
-            Err(error) => Err(error.to_string()),
-        };
-        let results = results.unwrap_or_else(|reason| vec![ShardResult::Failed(reason); ids.len()]);
-        ids.into_iter().zip(results)
-    });
-    let mut results: BTreeMap<_, _> =
-        join_all(calls.collect::<Vec<_>>()).await.into_iter().flatten().collect();
+    let parent = parent.map(|parent| parent.summary);
+    let assignment =
+        Assignment { point, probe_token, parent, duration, budget, shards: Vec::new() };
+    let mut results = run_assignments(server, &assignment, assignments).await;
 
+    let is_catching_up = results.values().any(ShardResult::is_late);
     let (mut problems, mut written_shards) = (Vec::new(), Vec::new());
     for (id, shard) in pause.map.iter_shards().zip(&mut shards) {
         shard.coverage = Coverage::Outdated;
@@ -235,8 +215,44 @@ async fn take_point(
     if is_consistent {
         server.archive.report.lock().newest_point = Some(summary);
     }
-    let is_catching_up = problems.iter().any(|(_, reason)| reason == CATCHING_UP);
     Ok(PointResult { summary, problem, is_catching_up })
+}
+
+/// Returns the time over which the work for a periodic point is spread. After a point that was not
+/// consistent it is shorter, so that the newest consistent one stays within two intervals.
+fn compute_duration(server: &Server, interval: Duration, budget: Duration) -> Duration {
+    let longest = budget.min(interval * 3 / 4) * 8 / 9;
+    let age = server.archive.report.lock().consistent_time.map(|time| time.elapsed());
+    ((2 * interval).saturating_sub(age.unwrap_or_default()) * 2 / 3).clamp(longest / 4, longest)
+}
+
+/// Sends each node `template` with its shards, and returns the result of each shard.
+async fn run_assignments(
+    server: &Arc<Server>,
+    template: &Assignment,
+    assignments: BTreeMap<NodeId, Vec<AssignedShard>>,
+) -> BTreeMap<ShardId, ShardResult> {
+    let (start, archivers) = (Instant::now(), &server.archive.archivers);
+    let calls = assignments.into_iter().map(|(node, shards)| async move {
+        let ids: Vec<_> = shards.iter().map(|assigned| assigned.shard).collect();
+        let message = Message::Archive(Assignment { shards, ..template.clone() });
+        let results = match server.call_while_responsive(node, message).await {
+            Ok(Response::Archived(results)) if results.len() == ids.len() => Ok(results),
+            Ok(_) => Err(UNEXPECTED_RESPONSE.to_owned()),
+            // Directories that are not shared must stay an error, or the leader's would get everything.
+            Err(CallError::Refused(reason)) if !reason.ends_with(UNSHARED_ARCHIVE) => {
+                archivers.lock().record_failure(node);
+                Err(reason)
+            }
+            Err(error) => Err(error.to_string()),
+        };
+        let results = results.unwrap_or_else(|reason| vec![ShardResult::Failed(reason); ids.len()]);
+        ((start.elapsed() >= template.budget).then_some(node), ids.into_iter().zip(results))
+    });
+    let (late_nodes, results): (Vec<_>, Vec<_>) =
+        join_all(calls.collect::<Vec<_>>()).await.into_iter().unzip();
+    archivers.lock().update_weights(&late_nodes.into_iter().flatten().collect::<Vec<_>>());
+    results.into_iter().flatten().collect()
 }
 
 /// Returns the chain on which each shard continues.
@@ -256,29 +272,4 @@ fn build_parent_shards(
         parent.map_or_else(empty, |parent| parent.shards[id.0 as usize].clone())
     };
     pause.map.iter_shards().map(build_shard).collect()
-}
-
-/// Gives each shard to a member that has answered the pause: the same one each time if possible,
-/// because that one knows the chain. The shards that are behind come first.
-fn assign_shards(
-    pause: &Pause,
-    parents: &[ShardManifest],
-    has_failed: impl Fn(&NodeId) -> bool,
-) -> BTreeMap<NodeId, Vec<AssignedShard>> {
-    let mut assignments = BTreeMap::<_, Vec<_>>::new();
-    for (shard, parent) in pause.map.iter_shards().zip(parents) {
-        let (config, members) =
-            (*pause.map.get_config(shard), pause.round.get_members(shard).to_vec());
-        let mut candidates = config.members;
-        candidates.rotate_left(shard.0 as usize % config.members.len());
-        candidates.sort_by_key(&has_failed);
-        let has_answered = |node: &NodeId| members.iter().any(|member| member.node == *node);
-        let Some(node) = candidates.into_iter().find(has_answered) else { continue };
-        let last_point = parent.layers.last().map(|layer| layer.point);
-        let is_behind = parent.coverage == Coverage::Outdated;
-        let assigned = AssignedShard { shard, config, members, last_point, is_behind };
-        assignments.entry(node).or_default().push(assigned);
-    }
-    assignments.values_mut().for_each(|shards| shards.sort_by_key(|assigned| !assigned.is_behind));
-    assignments
 }

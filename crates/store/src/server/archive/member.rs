@@ -23,7 +23,7 @@ const SLICE_PAGE_COUNT: usize = 1024;
 const MAX_YIELD: Duration = Duration::from_millis(250);
 const EXPIRY_INTERVAL: Duration = Duration::from_secs(1);
 /// It exceeds the time between two slices: one upload, and the lowest pace for a slice of each shard.
-const OPEN_PIN_TIMEOUT: Duration = Duration::from_secs(90);
+const OPEN_PIN_TIMEOUT: Duration = Duration::from_secs(120);
 
 pub(super) fn pause_node(server: &Server, timeout: Duration) -> PauseReply {
     server.update_node(|node, now| node.pause(timeout.min(MAX_PAUSE), now)).0

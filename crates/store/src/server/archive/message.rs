@@ -121,7 +121,8 @@ pub(super) struct Assignment {
     pub parent: Option<PointSummary>,
     /// The time over which the work is spread. It is zero if an operator waits.
     pub duration: Duration,
-    /// No database is started after this time, which bounds the age of pins and of points.
+    /// A shard that is behind starts no database after this time, and any other after a multiple of it.
+    /// That bounds the age of pins and of points.
     pub budget: Duration,
     /// In the order in which they are archived.
     pub shards: Vec<AssignedShard>,
@@ -147,6 +148,15 @@ pub(super) enum ShardResult {
         reason: Option<String>,
     },
     Failed(String),
+}
+
+/// The reason of a shard for which the assignment's budget was too short.
+pub(super) const CATCHING_UP: &str = "it has more changes than one point can copy";
+
+impl ShardResult {
+    pub fn is_late(&self) -> bool {
+        matches!(self, Self::Written { reason: Some(reason), .. } if reason == CATCHING_UP)
+    }
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

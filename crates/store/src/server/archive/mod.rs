@@ -2,7 +2,7 @@
 //!
 //! | Module | Runs on | Work |
 //! |---|---|---|
-//! | `leader`, `pause` | The leader | Pauses the nodes, assigns the shards, writes the manifest |
+//! | `leader`, `pause`, `assignment` | The leader | Pauses the nodes, assigns the shards, writes the manifest |
 //! | `archiver`, `shard_state` | One member of each shard | Chooses the heads, writes the layer |
 //! | `member` | Each member | Lists its saved heads, reads their changes |
 //! | `maintenance` | The leader, and any node | Merges layers, deletes garbage |
@@ -13,6 +13,7 @@
 //! bucket. The leader keeps no durable state: each point continues the newest one in the bucket.
 
 mod archiver;
+mod assignment;
 mod delegation;
 mod distribution;
 mod leader;

@@ -18,6 +18,8 @@ use crate::server::Server;
 const REHEARSAL_TIMEOUT: Duration = Duration::from_secs(2);
 /// How long a point waits for a shard without a quorum, as while nodes restart.
 const QUORUM_TIMEOUT: Duration = Duration::from_secs(3);
+/// How long it waits for a change of the map to commit, and then to reach the nodes.
+const MAP_TIMEOUT: Duration = Duration::from_millis(1500);
 const RETRY_INTERVAL: Duration = Duration::from_millis(200);
 const MAX_ATTEMPT_COUNT: u32 = 4;
 
@@ -27,7 +29,7 @@ pub(super) struct Pause {
     pub round: PauseRound,
     pub decision_time: SystemTime,
     /// Whether the access table was that of `map` until the decision, so that no restore began or ended.
-    has_stable_access: bool,
+    pub has_stable_access: bool,
 }
 
 impl Pause {
@@ -116,13 +118,21 @@ async fn pause_once(server: &Arc<Server>, round_trip: Duration, attempt: u32) ->
     Pause { map, round, decision_time, has_stable_access }
 }
 
-/// Pauses the nodes until each shard has a counting quorum, or a further attempt is of no use.
-pub(super) async fn pause_nodes(server: &Arc<Server>) -> Pause {
-    // The first rehearsal also opens the connections, and so measures nothing.
-    let deadline = Instant::now() + QUORUM_TIMEOUT;
+async fn wait_for_quorums(server: &Arc<Server>, timeout: Duration) {
+    let deadline = Instant::now() + timeout;
     while !rehearse_pause(server).await.1 && Instant::now() < deadline {
         sleep(RETRY_INTERVAL).await;
     }
+}
+
+/// Pauses the nodes until each shard has a counting quorum, or a further attempt is of no use.
+pub(super) async fn pause_nodes(server: &Arc<Server>) -> Pause {
+    // The first rehearsal also opens the connections, and so measures nothing.
+    wait_for_quorums(server, QUORUM_TIMEOUT).await;
+    // A member counts only in the epoch of the leader's map. While shards move, some always differ.
+    let suspend = server.get_controller().suspend_changes();
+    let _suspension = timeout_at(Instant::now() + MAP_TIMEOUT, suspend).await;
+    wait_for_quorums(server, MAP_TIMEOUT).await;
     for attempt in 0.. {
         let (round_trip, has_all_quorums) = rehearse_pause(server).await;
         let pause = pause_once(server, round_trip, attempt).await;

@@ -15,6 +15,7 @@ use tokio::runtime::{Builder, Handle, Runtime};
 use tokio::sync::{Notify, Semaphore, oneshot};
 use tokio::task::JoinSet;
 
+use super::assignment::Archivers;
 use super::delegation::Delegation;
 use super::message::{Message, PointResult, Response, exchange_message};
 use super::options::ArchiveOptions;
@@ -80,8 +81,8 @@ pub(in crate::server) struct ArchiveService {
     pub(super) delegation: Mutex<Delegation>,
     pub(super) point_requests: Mutex<Vec<PointRequest>>,
     pub(super) point_request: Notify,
-    /// On the leader, the nodes that have failed a whole assignment, and when.
-    pub(super) failed_archivers: Mutex<HashMap<NodeId, Instant>>,
+    /// On the leader.
+    pub(super) archivers: Mutex<Archivers>,
     pub(super) report: Mutex<LeaderReport>,
 }
 
@@ -120,7 +121,7 @@ impl ArchiveService {
             delegation: Mutex::default(),
             point_requests: Mutex::default(),
             point_request: Notify::new(),
-            failed_archivers: Mutex::default(),
+            archivers: Mutex::default(),
             report: Mutex::default(),
         }
     }
