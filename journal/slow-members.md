@@ -60,6 +60,7 @@ Three chaos runs on a saturated machine ended without a violation, but were not 
 
 - A member stopped counting as lagging only after 8 s without any lag. Under constant takeovers each member lacks some tail a tenth to a fifth of the time, so all three stayed lagging. Three quarters of the timeout without lag now suffice.
 - A lagging node took no shards, so **a dead node's repair waited about 100 s for the only possible target**. It is now the last choice for a dead or draining node's replicas.
+- With both changes, members that were behind in 6% of the polls were still called lagging every half minute. They had been relieved once, so any two polls renewed that. A relapse now needs 2 s without interruption.
 
 My first reading blamed the time for which a log waits for its host before it copies. That estimate did count a next owner's record as a delayed one, which is fixed, but the next run failed again.
 

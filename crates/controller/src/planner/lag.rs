@@ -31,6 +31,9 @@ const MAX_RETURN_FACTOR: u32 = 120;
 const SLOW_NODE_DIVISOR: usize = 8;
 /// A member that is behind mostly in databases that are being loaded gets this many timeouts.
 const LOAD_TIMEOUT_FACTOR: u32 = 20;
+/// A relieved node lags again once it has been behind for this long without interruption, and for an
+/// interval more unless its relief is recent. One poll may show only the tail of a takeover.
+const MIN_RELAPSE_TIME: Duration = Duration::from_secs(2);
 /// One peer's report may be due to the link between the two.
 const MIN_REPORTER_COUNT: usize = 2;
 
@@ -101,6 +104,8 @@ struct Episode {
     /// The part of `time_behind` that a load explains.
     time_loading: Duration,
     time_since_behind: Duration,
+    /// The time since the last sample that showed no lag, or a load.
+    time_since_current: Duration,
     is_slow_for_peers: bool,
     is_lagging: bool,
     is_mostly_current: bool,
@@ -122,12 +127,15 @@ impl Episode {
             if sample.is_loading && self.time_loading < timeout.saturating_mul(LOAD_TIMEOUT_FACTOR)
             {
                 self.time_loading += elapsed;
+                self.time_since_current = Duration::ZERO;
             } else {
+                self.time_since_current += elapsed;
                 self.interval.time_behind += elapsed;
                 self.interval.time_slow_for_peers += elapsed * u32::from(sample.is_slow_for_peers);
             }
         } else {
             self.time_since_behind += elapsed;
+            self.time_since_current = Duration::ZERO;
             self.interval.time_current += elapsed;
         }
         if self.interval.duration < timeout / INTERVAL_COUNT as u32 {
@@ -240,10 +248,13 @@ impl LagDetector {
                 || Episode { replica_count: count_replicas(map, *id), ..Episode::default() };
             let episode = self.episodes.entry(*id).or_insert_with(start_episode);
             episode.record_sample(sample, elapsed, self.timeout);
-            if let Some(limit) = self.load_limits.get(id).filter(|limit| limit.is_lowered()) {
+            // A repair may have given the node more than its limit.
+            let applies =
+                |it: &&LoadLimit| it.is_lowered() && episode.replica_count <= it.replica_count;
+            if let Some(limit) = self.load_limits.get(id).filter(applies) {
                 let is_recent = !limit.has_stepped && limit.elapsed < self.timeout;
                 let tolerance = self.timeout / INTERVAL_COUNT as u32 * u32::from(!is_recent);
-                episode.is_lagging |= episode.time_behind - episode.time_loading > tolerance;
+                episode.is_lagging |= episode.time_since_current >= tolerance + MIN_RELAPSE_TIME;
             }
             if (episode.time_since_behind >= LAG_DETECTION_TIME || episode.is_mostly_current)
                 && let Some(episode) = self.episodes.remove(id).filter(|it| it.is_lagging)

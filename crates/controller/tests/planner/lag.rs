@@ -183,6 +183,17 @@ fn member_that_is_mostly_current_again_is_no_longer_lagging() {
 }
 
 #[test]
+fn relieved_member_that_is_behind_in_single_polls_gets_its_shards_back() {
+    let mut fleet = Fleet::new(4, 3, 64, 1);
+    run_with_capacity(&mut fleet, &[SLOW_ID], 20, 55);
+    for second in 0..180 {
+        run_with_capacity(&mut fleet, &[SLOW_ID], if second % 5 == 0 { 0 } else { 64 }, 1);
+        assert_eq!(fleet.planner.observations.get_health(SLOW_ID), Health::Up);
+    }
+    assert_eq!(fleet.get_load(SLOW_ID), 32);
+}
+
+#[test]
 fn relief_leaves_a_third_of_the_targets_disk_free() {
     for (free_gib, is_relieved) in [(16, false), (64, true)] {
         let mut fleet = Fleet::new(4, 3, 64, 1);
