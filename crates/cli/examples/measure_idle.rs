@@ -298,9 +298,9 @@ async fn main() -> Result<()> {
     let (config, start) = (ClusterConfig::from_file(cluster.get_config_path())?, Instant::now());
     create_names(&config, &options).await?;
     println!("created in {:.0?}: {}", start.elapsed(), describe_process(&cluster)?);
-    // Checkpoints, and the allocator's return of memory, each follow within a minute.
+    // The allocator returns memory once a minute.
     for _ in 0..3 {
-        tokio::time::sleep(Duration::from_secs(50)).await;
+        tokio::time::sleep(Duration::from_secs(30)).await;
         println!("idle: {}; {}", describe_process(&cluster)?, describe_files(&cluster)?);
     }
     for is_cached in [true, true, true, false, false, false] {

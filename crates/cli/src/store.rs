@@ -49,8 +49,12 @@ fn serve_until_shutdown(config: NodeConfig) -> Result<()> {
     let core_count = thread::available_parallelism().map_or(1, usize::from);
     let (min_count, max_count) = RUNTIME_THREAD_COUNTS.into_inner();
     let thread_count = (core_count / CORES_PER_RUNTIME_THREAD).clamp(min_count, max_count);
-    let runtime =
-        build_runtime(Builder::new_multi_thread().worker_threads(thread_count).enable_all())?;
+    // SAFETY: any thread may call it at any time. Without `force` it returns nothing to the kernel.
+    pagegate_store::set_heap_trim(|| unsafe { libmimalloc_sys::mi_collect(false) });
+    let mut builder = Builder::new_multi_thread();
+    // The threads of the blocking pool take turns as workers.
+    builder.worker_threads(thread_count).on_thread_park(pagegate_store::trim_thread_heap);
+    let runtime = build_runtime(builder.enable_all())?;
     let result = runtime.block_on(async {
         let shutdown = listen_for_shutdown()?;
         anyhow::Ok(pagegate_store::run_node(config, shutdown).await?)

@@ -14,12 +14,14 @@ pub const RESIDENT_LOG_BYTES: u64 = 2 << 10;
 /// The limits of the storage engine.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct StorageOptions {
-    /// The budget that the three limits below and those of the logs derive from.
+    /// The budget that the four limits below and those of the logs derive from.
     pub memory_bytes: u64,
     /// The memory for the indexes of the layers that are being read. One takes 24 bytes for each page.
     pub layer_cache_bytes: u64,
     /// The unsent replies of all connections.
     pub reply_queue_bytes: u64,
+    /// The records that wait until a copy from a peer has filled the gap before them.
+    pub gap_buffer_bytes: u64,
     /// The size of the WAL, on disk or as records in memory, at which a checkpoint starts. Both
     /// stay below about three times this.
     pub checkpoint_wal_bytes: u64,
@@ -65,6 +67,7 @@ impl Default for StorageOptions {
             memory_bytes: 4 << 30,
             layer_cache_bytes: 128 << 20,
             reply_queue_bytes: 512 << 20,
+            gap_buffer_bytes: 256 << 20,
             checkpoint_wal_bytes: 512 << 20,
             checkpoint_interval: Duration::from_secs(60),
             scrub_bytes_per_s: 8 << 20,
@@ -125,7 +128,7 @@ impl StorageOptions {
     }
 
     /// Returns the defaults, lowered to fit `memory_bytes`: 3/8 for records, 5/16 for logs, 1/8 for replies,
-    /// and 1/16 for the layers' indexes. The rest is for group commits, jobs and the allocator.
+    /// and 1/16 each for gaps and for the layers' indexes. The rest is for group commits, jobs and the allocator.
     fn from_memory(memory_bytes: u64) -> Self {
         let defaults = Self::default();
         let resident_count = (memory_bytes / 16 / RESIDENT_LOG_BYTES) as usize;
@@ -133,6 +136,7 @@ impl StorageOptions {
             memory_bytes,
             checkpoint_wal_bytes: defaults.checkpoint_wal_bytes.min(memory_bytes / 8),
             reply_queue_bytes: defaults.reply_queue_bytes.min(memory_bytes / 8),
+            gap_buffer_bytes: defaults.gap_buffer_bytes.min(memory_bytes / 16),
             layer_cache_bytes: defaults.layer_cache_bytes.min(memory_bytes / 16),
             max_resident_log_count: defaults.max_resident_log_count.min(resident_count),
             scarce_log_count: 5 * resident_count / 2,
@@ -194,9 +198,10 @@ mod tests {
             let options = parse_options("", limit_mib).unwrap();
             let used_bytes = options.get_wal_limit_bytes()
                 + options.reply_queue_bytes
+                + options.gap_buffer_bytes
                 + options.layer_cache_bytes
                 + options.max_log_count as u64 * RESIDENT_LOG_BYTES;
-            assert!(used_bytes <= options.memory_bytes / 8 * 7, "{options:?}");
+            assert!(used_bytes <= options.memory_bytes / 16 * 15, "{options:?}");
             assert_eq!(options.memory_bytes, (limit_mib << 19).max(MIN_MEMORY_BYTES));
         }
     }

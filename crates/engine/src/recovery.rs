@@ -52,6 +52,7 @@ pub fn recover_state(
     replica.set_copy_request_bytes((options.transfer_slice_page_count * PAGE_SIZE) as u64);
     replica.set_staging_bytes(options.dedicated_file_bytes);
     replica.set_scarce_log_count(options.scarce_log_count);
+    replica.set_gap_buffer_bytes(options.gap_buffer_bytes);
     replica.set_page_length(options.max_listed_log_count);
     if replica.get_map().cluster_id != map.cluster_id {
         enter_cluster(directory, &mut store, &mut replica, map)?;

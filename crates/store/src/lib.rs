@@ -28,5 +28,6 @@ pub use pagegate_engine::{
 pub use recovery::recover_node;
 pub use server::{
     ArchiveStatus, PointResult, read_storage_options, request_archive_status, request_point,
+    set_heap_trim, trim_thread_heap,
 };
 pub use shared_node::{NodeGuard, RunBlocking, SharedNode};

@@ -176,8 +176,11 @@ pub(super) struct Evictor {
     next_step: Duration,
     /// The fewest logs in memory since the last request for a checkpoint.
     min_resident_count: usize,
-    /// Whether the next request is due because no log can be added, and when to check that again.
-    is_memory_full: bool,
+    /// Whether a request is due: no log can be added, or most logs need only a checkpoint to be idle.
+    is_checkpoint_due: bool,
+    /// Those logs in the current pass.
+    ended_count: usize,
+    /// When to check again whether a log can be added.
     next_memory_check: Duration,
     /// The accepted connections. Without them, every log with an owner stays in memory.
     pub open_connections: Option<BTreeSet<ConnectionId>>,
@@ -201,7 +204,7 @@ impl Evictor {
         let added_count = LOGS_PER_CHECKPOINT.min(options.max_log_count / 8);
         let base_count = self.min_resident_count.max(options.max_resident_log_count);
         let is_due = count >= base_count.saturating_add(added_count)
-            || std::mem::take(&mut self.is_memory_full);
+            || std::mem::take(&mut self.is_checkpoint_due);
         self.min_resident_count = if is_due { count } else { self.min_resident_count.min(count) };
         is_due
     }
@@ -224,6 +227,7 @@ impl Evictor {
         let ids: Vec<_> = logs.map(|(id, _)| id).collect();
         self.cursor = ids.get(MAX_EXAMINED_COUNT - 1).copied();
         for id in ids {
+            self.ended_count += usize::from(context.replica.has_ended_since_capture(id));
             if let Some(entry) = context.inventory.get_resident_entry(id) {
                 entries.extend(self.may_evict(id, entry, context).then(|| (id, entry.clone())));
             } else if let Some(log) = self.find_idle_log(id, context.replica)
@@ -232,6 +236,13 @@ impl Evictor {
                 count_branch("index: unchanged log dropped");
                 context.replica.evict_log(id);
             }
+        }
+        if self.cursor.is_none() {
+            let min_count = context.options.max_resident_log_count / MIN_BATCH_DIVISOR;
+            let remaining_count =
+                context.replica.count_resident_logs().saturating_sub(entries.len());
+            self.is_checkpoint_due |=
+                std::mem::take(&mut self.ended_count) > min_count.max(remaining_count / 2);
         }
         self.cursor.is_none() || entries.len() >= MAX_BATCH_LENGTH
     }
@@ -370,7 +381,8 @@ impl Evictor {
         if now >= self.next_memory_check
             && context.replica.count_resident_logs() >= context.options.max_log_count
         {
-            (self.is_memory_full, self.next_memory_check) = (true, now + FULL_CHECKPOINT_INTERVAL);
+            (self.is_checkpoint_due, self.next_memory_check) =
+                (true, now + FULL_CHECKPOINT_INTERVAL);
         }
         let split_slice = |entries: &mut Entries| {
             entries.split_off(entries.len().saturating_sub(MAX_EXAMINED_COUNT))

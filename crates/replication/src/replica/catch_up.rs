@@ -34,8 +34,7 @@ use crate::instrumentation::count_branch;
 
 /// The failed copies after which a target is dropped. Its records may have reached no peer.
 pub(super) const MAX_TARGET_FAILURES: u32 = 6;
-/// The limits of buffered records, for the node and for one database.
-const MAX_BUFFERED_BYTES: usize = 256 << 20;
+/// The limit of buffered records for one database.
 const MAX_BUFFERED_RECORDS: usize = 1024;
 /// What a copy of changes is assumed to take, until some have arrived.
 const INITIAL_COPY_BYTES: u64 = 16 << 10;
@@ -121,7 +120,9 @@ pub(super) struct Copies {
     pub staging_bytes: Option<u64>,
     /// What recent copies took, while any log lags.
     mean_bytes: Option<u64>,
-    buffered_bytes: usize,
+    /// The records that have arrived after a gap, in all databases.
+    pub buffered_bytes: usize,
+    pub max_buffered_bytes: Option<usize>,
     /// The time that lagging logs have waited for their hosts' records.
     append_delay: RoundTrip,
 }
@@ -246,7 +247,8 @@ impl Copies {
         let is_first = catch_up.buffer.is_empty();
         self.buffered_bytes += count_record_bytes(&record);
         let mut removed = catch_up.buffer.insert(record.previous.index, (record, durable_index));
-        if catch_up.buffer.len() > MAX_BUFFERED_RECORDS || self.buffered_bytes > MAX_BUFFERED_BYTES
+        if catch_up.buffer.len() > MAX_BUFFERED_RECORDS
+            || self.max_buffered_bytes.is_some_and(|bytes| self.buffered_bytes > bytes)
         {
             removed = removed.or_else(|| catch_up.buffer.pop_first().map(|(_, entry)| entry));
         }

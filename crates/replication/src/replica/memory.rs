@@ -80,6 +80,15 @@ impl Replica {
         self.memory.scarce_log_count = Some(log_count);
     }
 
+    /// Limits the records that wait behind gaps. By default they are unlimited.
+    pub fn set_gap_buffer_bytes(&mut self, byte_count: u64) {
+        self.copies.max_buffered_bytes = Some(byte_count as usize);
+    }
+
+    pub fn count_gap_buffer_bytes(&self) -> u64 {
+        self.copies.buffered_bytes as u64
+    }
+
     pub fn is_memory_scarce(&self) -> bool {
         self.memory.is_scarce(self.count_resident_logs())
     }

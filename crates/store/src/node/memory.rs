@@ -18,6 +18,7 @@ pub struct MemoryUsage {
     /// The stored records that are not folded, such as those of an unfinished import.
     pub tail_bytes: u64,
     pub wake_time_bytes: u64,
+    pub gap_buffer_bytes: u64,
 }
 
 impl Node {
@@ -46,6 +47,7 @@ impl Node {
             log_limit_bytes: self.options.max_log_count as u64 * RESIDENT_LOG_BYTES,
             tail_bytes: self.engine.count_unfolded_bytes(&self.outbox)
                 - self.engine.checkpointer.count_wal_bytes(&self.outbox),
+            gap_buffer_bytes: self.replica.count_gap_buffer_bytes(),
             wake_time_bytes: self.replica.count_wake_times() as u64 * WAKE_TIME_BYTES,
         }
     }

@@ -38,6 +38,7 @@ impl CommitThreads {
             let (stop_sender, stop_receiver) = oneshot::channel();
             pool.runtimes.push(Arc::new(runtime.handle().clone()));
             pool.stop_senders.push(stop_sender);
+            runtime.spawn(super::heap::trim_periodically());
             let builder = thread::Builder::new().name("store-commit".to_owned());
             pool.threads.push(builder.spawn(move || {
                 shorten_time_slice();

@@ -26,6 +26,7 @@ pub(super) fn add_memory_metrics(server: &Server, exposition: &mut Exposition) {
             "Memory for finding the databases that are due",
             usage.wake_time_bytes,
         ),
+        ("gap_buffer_bytes", "Records that wait for a copy from a peer", usage.gap_buffer_bytes),
         ("deferred_ranges", "Ranges of idle databases to compare with a peer", leaf_count as u64),
         (
             "index_memory_bytes",

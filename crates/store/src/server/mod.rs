@@ -16,6 +16,7 @@ mod connections;
 mod controller;
 mod faults;
 mod group_commit;
+mod heap;
 mod lookups;
 mod memory;
 mod monitor;
@@ -50,6 +51,7 @@ pub use self::archive::{ArchiveStatus, PointResult, request_archive_status, requ
 use self::commit_threads::CommitThreads;
 pub(crate) use self::controller::{read_state_file, write_state_file};
 use self::faults::Faults;
+pub use self::heap::{set_heap_trim, trim_thread_heap};
 use self::threads::run_blocking;
 use self::workers::JobQueues;
 use crate::{

@@ -116,6 +116,7 @@ fn run_ticks(server: &Server, reserve_bytes: u64) -> Result<(), StorageError> {
             }
             node.get_replica().count_shards()
         });
+        super::heap::trim_thread_heap();
         thread::sleep(TICK_INTERVAL.max(TICK_INTERVAL_PER_SHARD * shard_count));
     }
     Ok(())

@@ -20,6 +20,7 @@ pub(super) use self::priority::{
     MONITOR_INTERVAL, PriorityMonitor, lower_thread_priority, shorten_time_slice,
 };
 use super::Server;
+use super::heap::{TRIM_INTERVAL, trim_thread_heap};
 use super::replies::ReplyQueue;
 use super::transfers::{Slice, spawn_slice};
 use crate::{Job, JobClass, JobContext, StorageError, Urgency};
@@ -87,6 +88,15 @@ impl JobQueues {
         self.0[pool as usize].0.send(job).expect("the queue holds its own receiver");
     }
 
+    fn receive(&self, pool: Pool) -> Option<QueuedJob> {
+        loop {
+            trim_thread_heap();
+            if let Ok(job) = self.0[pool as usize].1.recv_timeout(TRIM_INTERVAL) {
+                return job;
+            }
+        }
+    }
+
     pub fn is_full(&self) -> bool {
         self.0.iter().any(|(sender, _)| sender.len() >= MAX_QUEUED_JOBS)
     }
@@ -131,7 +141,7 @@ pub(super) fn run_jobs(
         lower_thread_priority();
     }
     let send = |id: ConnectionId, reply: Reply| server.replies.push(id, &codec::encode(&reply));
-    while let Ok(Some((job, slice_sender))) = server.jobs.0[pool as usize].1.recv()
+    while let Some((job, slice_sender)) = server.jobs.receive(pool)
         && !server.is_stopped()
     {
         match server.find_requester(&job) {

@@ -12,7 +12,9 @@ use std::ops::{Bound, RangeBounds, RangeInclusive};
 use std::sync::Arc;
 
 use itertools::Itertools;
-use pagegate_protocol::{ClusterMap, DatabaseId, LEAF_COUNT, Leaves, LogSummary, ShardId};
+use pagegate_protocol::{
+    ClusterMap, DatabaseId, LEAF_COUNT, Leaves, LogSummary, RecordKind, ShardId,
+};
 
 use super::{Databases, IdleTotals, SavedHead};
 use crate::instrumentation::{Bug, count_branch, has_bug};
@@ -300,6 +302,15 @@ impl Replica {
             && self.databases.has_saved_head(id)
             && (!database.get_owner_connection().is_some_and(is_open) || has_ended());
         is_idle.then_some(log)
+    }
+
+    /// Returns whether the log `id`, which is in memory, has ended since the last checkpoint captured it.
+    pub fn has_ended_since_capture(&self, id: DatabaseId) -> bool {
+        self.databases.get_resident(&id).is_some_and(|database| {
+            let kind = database.log.get_last_kind();
+            matches!(kind, Some(RecordKind::Close | RecordKind::Start { exists: false, .. }))
+                && database.dirty_since.is_some()
+        })
     }
 
     /// Frees the memory of a result of [`Self::find_idle_log`], which [`IdleLogs`] has, or which is empty.
