@@ -285,9 +285,8 @@ impl Controller {
                     .await
                     .map(|version| codec::encode(&version))
             }
-            OperatorRequest::UpdateRecovery(recovery, namespaces) => {
-                let version =
-                    operator::update_recovery(self, &recovery, namespaces.as_deref()).await?;
+            OperatorRequest::UpdateRecovery(recovery, start) => {
+                let version = operator::update_recovery(self, &recovery, start.as_ref()).await?;
                 Ok(codec::encode(&version))
             }
             OperatorRequest::UpdateRestore(step) => {

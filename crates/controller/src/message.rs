@@ -4,7 +4,7 @@
 use std::fmt;
 use std::sync::Arc;
 
-use pagegate_protocol::access::{HostIdentity, Label, Recovery};
+use pagegate_protocol::access::{HostIdentity, Label, Recovery, RecoveryStart};
 use pagegate_protocol::restore::RestoreStep;
 use pagegate_protocol::{ClusterMap, MapDifference, NodeId, Role, ShardHistory, ShardId};
 use serde::{Deserialize, Serialize};
@@ -66,9 +66,9 @@ pub enum OperatorRequest {
     CreateCredential(HostIdentity),
     /// To the leader. The response is the version of a map in which the credential is revoked.
     RevokeCredential { id: Label, time_ms: u64 },
-    /// To the leader: begins a recovery with these namespaces, or ends it with `None`. The response is
-    /// the version of a map with that change.
-    UpdateRecovery(Recovery, Option<Vec<Label>>),
+    /// To the leader: begins a recovery, or ends it with `None`. The response is the version of a map
+    /// with that change.
+    UpdateRecovery(Recovery, Option<RecoveryStart>),
     /// To the leader. The response is the `Option<Restore>` that the map has after the step.
     UpdateRestore(RestoreStep),
 }

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use pagegate_protocol::access::{AccessTable, HostIdentity, Label, Recovery};
+use pagegate_protocol::access::{AccessTable, HostIdentity, Recovery, RecoveryStart};
 use pagegate_protocol::restore::{Restore, RestoreStep};
 use pagegate_protocol::{ClusterMap, NodeId, NodeInfo, ShardHistory, ShardId};
 use pagegate_transport::config::validate_address;
@@ -134,11 +134,11 @@ pub async fn update_access(
 pub async fn update_recovery(
     controller: &Controller,
     recovery: &Recovery,
-    namespaces: Option<&[Label]>,
+    start: Option<&RecoveryStart>,
 ) -> Result<u64, Refusal> {
     update_map(controller, |map, _| {
         let previous_version = map.access.version;
-        Arc::make_mut(&mut map.access).update_recovery(recovery, namespaces)?;
+        Arc::make_mut(&mut map.access).update_recovery(recovery, start)?;
         map.version += u64::from(map.access.version != previous_version);
         Ok(map.version)
     })

@@ -117,6 +117,15 @@ pub struct Recovery {
     pub point: String,
 }
 
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RecoveryStart {
+    /// Those of the recovered point.
+    pub namespaces: Vec<Label>,
+    /// The [`AccessTable::version`] at which the command found the cluster empty or recovering. At any
+    /// other, hosts may have written since.
+    pub known_version: u32,
+}
+
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct AccessTable {
     pub version: u32,
@@ -168,12 +177,11 @@ impl AccessTable {
         }
     }
 
-    /// Begins `recovery` with the `namespaces` of its point, or ends it if there are none. Repeating
-    /// the call changes nothing.
+    /// Begins `recovery` with `start`, or ends it if that is `None`. Repeating the call changes nothing.
     pub fn update_recovery(
         &mut self,
         recovery: &Recovery,
-        namespaces: Option<&[Label]>,
+        start: Option<&RecoveryStart>,
     ) -> Result<(), String> {
         if let Some(Recovery { cluster_id, point }) =
             self.recovery.as_ref().filter(|it| *it != recovery)
@@ -183,10 +191,14 @@ impl AccessTable {
                  use a new cluster"
             ));
         }
-        namespaces.into_iter().flatten().try_for_each(|name| self.add_namespace(name))?;
-        if self.recovery.is_some() != namespaces.is_some() {
-            (self.recovery, self.version) =
-                (namespaces.map(|_| recovery.clone()), self.version + 1);
+        if self.recovery.is_none() && start.is_some_and(|it| it.known_version != self.version) {
+            let reason = "another command has completed a recovery or changed a credential since \
+                          this one began; nothing was changed";
+            return Err(reason.to_owned());
+        }
+        start.iter().flat_map(|it| &it.namespaces).try_for_each(|name| self.add_namespace(name))?;
+        if self.recovery.is_some() != start.is_some() {
+            (self.recovery, self.version) = (start.map(|_| recovery.clone()), self.version + 1);
             self.add_former_cluster(recovery.cluster_id);
         }
         Ok(())

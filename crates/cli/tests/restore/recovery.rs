@@ -1,9 +1,13 @@
 //! `cluster recover`.
 
+use std::process::Stdio;
 use std::time::Duration;
 
+use rustix::process::Signal;
+use tokio::io::{AsyncBufReadExt, BufReader};
+
 use crate::support::TestCluster;
-use crate::support::command::format_path;
+use crate::support::command::{EXECUTABLE, format_path, send_signal};
 use crate::{create_point, list_values, run_command, set_value, start_cluster, toggle_damage};
 
 #[tokio::test(flavor = "multi_thread")]
@@ -137,4 +141,34 @@ async fn recovery_in_parts_ends_with_the_last_of_them() {
     assert!(target.get_admin().fetch_map().await.unwrap().access.recovery.is_some());
     assert!(recover("2/3").expect_success().await.starts_with("recovered 12 databases from"));
     assert_eq!(list_values(&target).await, list_values(&source).await);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn late_part_does_not_begin_a_completed_recovery_again() {
+    let start_target = TestCluster::start_with(|it| it.latency = "100ms".parse().unwrap());
+    let (source, target) = tokio::join!(start_cluster(), start_target);
+    set_value(&source, "room", "old").await;
+    let point = create_point(&source).await;
+    let path = source.get_config_path().with_file_name("archive");
+    let arguments = ["cluster", "recover", "--from", format_path(&path), "--at", &point];
+    let empty_part = [&arguments[..], &["--part", "1/1000000"]].concat();
+    assert!(run_command(&target, &empty_part).await.contains("refuses hosts"));
+
+    // The repeated part pauses after it has read the map, as during the listing of a large archive.
+    let mut command = tokio::process::Command::new(EXECUTABLE);
+    command.args(empty_part).env("PAGEGATE_CLUSTER", target.get_config_path());
+    let mut late_part = command.stderr(Stdio::piped()).kill_on_drop(true).spawn().unwrap();
+    let mut lines = BufReader::new(late_part.stderr.take().unwrap()).lines();
+    while !lines.next_line().await.unwrap().unwrap().contains("recovering point") {}
+    send_signal(late_part.id().unwrap(), Signal::STOP);
+    run_command(&target, &arguments).await;
+    set_value(&target, "new-room", "new").await;
+    send_signal(late_part.id().unwrap(), Signal::CONT);
+    let mut output = String::new();
+    while let Some(line) = lines.next_line().await.unwrap() {
+        output += &line;
+    }
+    assert_eq!(target.get_admin().fetch_map().await.unwrap().access.recovery, None, "{output}");
+    assert!(output.contains("another command has completed"), "{output}");
+    assert_eq!(list_values(&target).await, "new-room=new room=old");
 }

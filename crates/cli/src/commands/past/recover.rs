@@ -17,7 +17,7 @@ use pagegate_archive::{
 };
 use pagegate_controller::message::OperatorRequest;
 use pagegate_protocol::NamespaceId;
-use pagegate_protocol::access::{CredentialEntry, HostIdentity, Label, Recovery};
+use pagegate_protocol::access::{CredentialEntry, HostIdentity, Label, Recovery, RecoveryStart};
 
 use super::jobs::Jobs;
 use super::{CONCURRENT_LISTING_COUNT, Downloads, ScratchDirectory, describe_point};
@@ -125,11 +125,11 @@ pub async fn recover_cluster(config_path: &Path, arguments: RecoverArguments) ->
     }
     let namespaces: BTreeMap<_, _> = point.get_map().access.iter_namespaces().collect();
     let recovery = Recovery { cluster_id: archive.get_cluster_id(), point: id.to_string() };
-    let request = OperatorRequest::UpdateRecovery(
-        recovery.clone(),
-        Some(namespaces.values().cloned().collect()),
-    );
-    publish_change(&admin, request).await?;
+    let start = RecoveryStart {
+        namespaces: namespaces.values().cloned().collect(),
+        known_version: map.access.version,
+    };
+    publish_change(&admin, OperatorRequest::UpdateRecovery(recovery.clone(), Some(start))).await?;
     repeat_initial_revocation(&admin, &archive).await?;
 
     let (database_count, downloads) =
@@ -164,6 +164,10 @@ pub async fn recover_cluster(config_path: &Path, arguments: RecoverArguments) ->
         result = copy_all => result,
         () = signal => Err(anyhow::anyhow!("it was interrupted by a signal")),
     };
+    // The error may be about a database that a host has written since.
+    if result.is_err() && admin.fetch_map().await.is_ok_and(|it| it.access.recovery.is_none()) {
+        bail!("another command has completed the recovery");
+    }
     let missing_count = result.context(
         "the recovery is incomplete, and the cluster refuses hosts; run this command again",
     )?;
