@@ -113,12 +113,35 @@ at least 512 KiB, which bounds a node at 16 requests per second.
 
 - While MinIO answered 429, each point failed 3,000 to 3,800 of the 4,096 shards. A part had five attempts, which ended after 0.6 to 5 s, and its failure discarded the layer. Transfers now retry for a minute with a
   random backoff, which also lowers the requests in flight. Probes and listings still fail within seconds, so an outage is reported as early as before.
-- Then 1,703, 412, 85 and 7 shards were late in consecutive points of 47 s, while most nodes were idle. The shards of a late archiver now go to the other members for ten minutes, and those that are behind are spread
-  evenly. Copying across the boundary of a point was not built: the nodes stop for only about 2 of the 47 s.
+- Then 1,703, 412, 85 and 7 shards were late in consecutive points of 47 s, while most nodes were idle. The shards that are behind are now spread over their members by the weights below. Copying across the boundary
+  of a point was not built: the nodes stop for only about 2 of the 47 s.
 
-Neither change has been measured at that size.
+## Points under load at full size
+
+Only 1 of 8 points was consistent, and the newest became 482 s old. A point needs all 4,096 shards, and 15 to 100 always failed. The simulator had required only that a point is right, and that one succeeds after the faults.
+
+| Cause | Change |
+|---|---|
+| A pin preceded only a fold. A merged copy on a member that had begun to lag, or an open that discarded its tail, replaced the saved head | Both pin it first, and the first 32,768 reservations are pinned at once |
+| A member that left a shard deleted its logs, and refused to list them | It keeps them until the point releases the shard |
+| A member counts only in the epoch of the leader's map, and with 60 versions each second some always differed | The controller changes no map from the last rehearsal to the end of the pause |
+| A slow archiver gave up after 45 s, and got the same shards again | A shard with a usable parent may take 135 s. A late node's weight falls to a quarter, and rises by 15% with each point |
+| A new member has every page as changed by its copy, and uploaded whole databases | It archives a shard only from its second point on |
+| Saved heads expired after 30 s, in which a slow node had not always read the chains of new shards | 90 s |
+
+Avoiding a late node for ten minutes was the first idea. With many slow nodes, one would return to its whole share in nearly every point.
+
+`scripts/measure-points.py` has nine nodes with 512 shards, two of which are stopped for 80% of the time, 12,000 commits/s, continuous moves and a point every 10 s. In one run each on three shared cores, 6 of 15 points were consistent before,
+with up to 52 s between two, and 11 of 12 afterwards, with up to 20 s. The second run had a development build, and so 3,943 map versions against 9,673. Its first run showed only the second and third cause; `simulation/pins.rs` reproduces the first two. The changes' own gains were not
+separated, and none has been measured at full size.
+
+A dead archiver still costs one point. Another member could finish its shards only if it had pinned every head too, which triples that work under the node's lock. The next point is instead spread over less time, so that the newest
+consistent one stays within two intervals. Ordinary points are spread over 40 s, where 40 ms for each database had put them into 10 to 20 s and raised the tickets' p50 from 70 to 93 ms meanwhile.
 
 ## Former clusters
 
 The map lists the clusters from which this one was restored or recovered, and their manifests list their own predecessors. Only those expire, and only at the cluster's own URL: a staging
 cluster that recovers from production must not delete production's archive. A predecessor that has written its probe within 12 hours still runs, and is left alone.
+
+The first version took the predecessors from the node's map, which lists one from the start of a recovery. A review showed that the source of an interrupted recovery could then be deleted, an hour later, if it was 30 days old.
+They now come from a consistent point without a recovery, and the 30 days count from the successor's start.

@@ -175,11 +175,42 @@ async fn archives_of_predecessors_expire_and_those_of_running_or_unrelated_clust
     let database = open_point(&first_archive, last_id).await.find_database(id).await;
     database.unwrap().unwrap().write_file(&third.get_scratch_path("room.db")).await.unwrap();
 
+    // The last point of each stays for 30 days from the start of its successor.
     add_age(&first_archive, 24);
     run_collection().await;
-    assert!(!get_directory(&first_archive).exists() && contains_text(&second_archive, SECRETS[0]));
+    assert_eq!(count_points(&first_archive).await, 1);
     add_age(&second_archive, 30 * 24);
+    run_collection().await;
+    assert!(!get_directory(&first_archive).exists() && contains_text(&second_archive, SECRETS[0]));
+    advance_clock(&third, &third_archive, 30 * 24, Tier::Daily).await;
     run_collection().await;
     assert!(!get_directory(&second_archive).exists());
     assert!(count_points(&other_archive).await >= 1);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn source_of_an_unfinished_recovery_does_not_expire() {
+    let (mut source, source_archive) = start_cluster(|options| options.shard_count = 2).await;
+    source.run_sql("room", "CREATE TABLE t (x);").await;
+    let id = create_point(&source, &source_archive).await.get_summary().id.to_string();
+    create_point(&source, &source_archive).await;
+    source.stop().await;
+    add_age(&source_archive, 40 * 24);
+    let url = &*source_archive.get_url().to_string();
+    let (target, archive) = start_cluster(|options| {
+        options.archive = ArchiveSetting::Table(toml::toml! {
+            url = url
+            interval = "1h"
+        });
+    })
+    .await;
+    let recover = |part| {
+        let arguments = ["cluster", "recover", "--from", url, "--at", &id, "--part", part];
+        target.build_command(&arguments).expect_success()
+    };
+    assert!(recover("1/1000000").await.contains("refuses hosts"));
+    for _ in 0..2 {
+        advance_clock(&target, &archive, 31 * 24, Tier::Daily).await;
+    }
+    assert!(recover("1/1").await.starts_with("recovered 1 databases"));
 }

@@ -73,44 +73,49 @@ async fn maintain_once(
     if tier.is_none() && (is_recent || age < options.retention.minute) {
         return Ok(false);
     }
+    // A predecessor's archive may be the only copy until this one has a point that can be recovered.
+    let is_recoverable = newest.summary.is_consistent && newest.map.access.recovery.is_none();
+    let former_ids = newest.map.access.former_cluster_ids.iter().filter(|_| is_recoverable);
+    let predecessors = former_ids.map(|id| (*id, age)).collect();
     let merge_result = match tier {
         Some(tier) => merge_point(server, &archive, newest, tier).await,
         None => Ok(()),
     };
     collections.last_time = Some(Instant::now());
     let collection_result = collect_garbage(server, options, archive, now, collections).await;
-    let former_result = expire_former_archives(server, options, now, collections).await;
+    let former_result =
+        expire_former_archives(server, options, predecessors, now, collections).await;
     merge_result.and(collection_result).and(former_result).map(|()| true)
 }
 
-/// Applies the retention to the archives that this cluster's predecessors have at the same URL. The last
-/// points of each stay as long as a daily one.
+/// Applies the retention to the archives that this cluster's predecessors have at the same URL. Each of
+/// `predecessors` has the age of its successor's oldest point, after which its last stays as a daily one does.
 async fn expire_former_archives(
     server: &Arc<Server>,
     options: &ArchiveOptions,
+    mut predecessors: Vec<(ClusterId, Duration)>,
     now: SystemTime,
     collections: &mut Collections,
 ) -> Result<(), String> {
     let describe =
         |error: ArchiveError| format!("cannot expire a former cluster's archive: {error}");
-    let map = server.node.get_map();
-    let (mut ids, mut archives) = (map.access.former_cluster_ids.clone(), Vec::new());
+    let (own_id, mut archives) = (server.node.get_map().cluster_id, Vec::new());
+    let compute_age = |time| now.duration_since(time).unwrap_or_default();
     for index in 0.. {
-        let Some(&id) = ids.get(index) else { break };
+        let Some(&(id, successor_age)) = predecessors.get(index) else { break };
         let archive = server.open_archive_of(id).await?;
         let Some(probe_time) = archive.find_probe_time().await.map_err(describe)? else { continue };
-        let age = now.duration_since(probe_time).unwrap_or_default();
-        if age < FORMER_CLUSTER_TIMEOUT || Some(id) == map.cluster_id {
+        if compute_age(probe_time) < FORMER_CLUSTER_TIMEOUT || Some(id) == own_id {
             continue;
         }
         let manifests = archive.list_manifests().await.map_err(describe)?;
         let newest = archive.read_parent(&manifests).await.map_err(describe)?;
         for id in newest.iter().flat_map(|it| &it.map.access.former_cluster_ids) {
-            if !ids.contains(id) {
-                ids.push(*id);
+            if !predecessors.iter().any(|(known, _)| known == id) {
+                predecessors.push((*id, compute_age(manifests[0].completion_time)));
             }
         }
-        archives.push((archive, age));
+        archives.push((archive, compute_age(probe_time).min(successor_age)));
     }
     // An archive names its own predecessors, so those go first.
     for (archive, age) in archives.into_iter().rev() {
