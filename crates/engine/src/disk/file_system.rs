@@ -6,7 +6,8 @@ use std::os::fd::AsRawFd;
 use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+use std::time::Duration;
 
 use nix::fcntl::{OFlag, openat, renameat};
 use nix::sys::stat::Mode;
@@ -21,6 +22,10 @@ use crate::OpenError;
 
 /// The most that a direct read or write copies through an aligned buffer at once.
 const ALIGNED_BUFFER_BYTES: usize = 1 << 20;
+/// What the fsync of a file that has grown also writes: its inode and its allocation, or a journal.
+const GROWTH_WRITE_COUNT: u64 = 2;
+/// How often the time of a file's last change advances. ext4 without a journal then writes the inode.
+const TIMESTAMP_INTERVAL: Duration = Duration::from_millis(4);
 
 /// A directory of the real file system, locked against other processes while this value lives.
 ///
@@ -38,6 +43,8 @@ struct Counters {
     read_count: AtomicU64,
     write_count: AtomicU64,
     sync_count: AtomicU64,
+    /// The fsyncs of a file that had grown.
+    growth_count: AtomicU64,
 }
 
 /// How a file's [`CacheMode`] is implemented.
@@ -55,6 +62,9 @@ struct RealFile {
     path: PathBuf,
     /// The device and the inode.
     identity: (u64, u64),
+    /// The highest length so far, and whether it has risen since the last fsync.
+    length: AtomicU64,
+    has_grown: AtomicBool,
     counters: Arc<Counters>,
 }
 
@@ -81,6 +91,14 @@ impl DirectoryDisk {
         [read_count, write_count, sync_count].map(|count| count.load(Ordering::Relaxed))
     }
 
+    /// Returns an estimate of the device's operations for a node that has run for
+    /// `elapsed`: the calls, and the file system's own writes. See `journal/small-groups.md`.
+    pub fn estimate_device_operations(&self, elapsed: Duration) -> u64 {
+        self.get_operation_counts().iter().sum::<u64>()
+            + GROWTH_WRITE_COUNT * self.counters.growth_count.load(Ordering::Relaxed)
+            + (elapsed.as_micros() / TIMESTAMP_INTERVAL.as_micros()) as u64
+    }
+
     fn open_file(
         &self,
         name: &str,
@@ -104,7 +122,8 @@ impl DirectoryDisk {
         };
         let metadata = file.metadata()?;
         let (identity, counters) = ((metadata.dev(), metadata.ino()), self.counters.clone());
-        Ok(Box::new(RealFile { file, access, path, identity, counters }))
+        let (length, has_grown) = (metadata.len().into(), false.into());
+        Ok(Box::new(RealFile { file, access, path, identity, length, has_grown, counters }))
     }
 }
 
@@ -213,6 +232,10 @@ impl DiskFile for RealFile {
 
     fn write_all_at(&self, bytes: &[u8], offset: u64) -> io::Result<()> {
         self.counters.written_bytes.fetch_add(bytes.len() as u64, Ordering::Relaxed);
+        let end = offset + bytes.len() as u64;
+        if self.length.fetch_max(end, Ordering::Relaxed) < end {
+            self.has_grown.store(true, Ordering::Relaxed);
+        }
         if self.access != Access::Direct || is_aligned(bytes) {
             self.counters.write_count.fetch_add(1, Ordering::Relaxed);
             return self.file.write_all_at(bytes, offset);
@@ -228,6 +251,8 @@ impl DiskFile for RealFile {
 
     fn sync(&self) -> io::Result<()> {
         self.counters.sync_count.fetch_add(1, Ordering::Relaxed);
+        let has_grown = self.has_grown.swap(false, Ordering::Relaxed);
+        self.counters.growth_count.fetch_add(has_grown.into(), Ordering::Relaxed);
         self.file.sync_data()
     }
 
@@ -298,6 +323,18 @@ mod tests {
         }
         let result = file.read_range(bytes.len() as u64 - 3, 4);
         assert!(matches!(result, Err(StorageError::Damaged(_))), "{result:?}");
+    }
+
+    #[test]
+    fn the_estimate_of_device_operations_includes_growth_and_timestamps() {
+        let path = tempfile::tempdir().unwrap();
+        let disk = DirectoryDisk::lock(path.path()).unwrap();
+        let file = disk.create("file", CacheMode::Cached).unwrap();
+        for (offset, expected_count) in [(0, 4), (0, 6), (1, 10)] {
+            file.write_all_at(&[1; 100], offset).and_then(|()| file.sync()).unwrap();
+            assert_eq!(disk.estimate_device_operations(Duration::ZERO), expected_count);
+        }
+        assert_eq!(disk.estimate_device_operations(Duration::from_secs(1)), 260);
     }
 
     #[test]

@@ -204,6 +204,19 @@ fn an_extension_of_an_entry_before_the_checkpoint_is_damage() {
 }
 
 #[test]
+fn a_segment_grows_ahead_of_small_frames_unless_the_disk_is_low() {
+    for (is_disk_low, expected_block_counts) in [(false, [4, 4, 4]), (true, [1, 2, 3])] {
+        let mut model = Model::new();
+        model.writer.trim(0, is_disk_low).unwrap();
+        for expected_count in expected_block_counts {
+            model.append_frame(&[100]);
+            assert_eq!(model.disk.copy_files()["wal-0"].len(), expected_count * BLOCK_BYTES);
+        }
+        model.assert_clean_restart();
+    }
+}
+
+#[test]
 fn a_missing_segment_is_damage() {
     for (name, lost) in [("wal-0", vec![0, 1, 2, 3]), ("wal-1", vec![4])] {
         let result = Model::with_frames(5).restart_with(|files| drop(files.remove(name)));

@@ -21,9 +21,9 @@ const MAX_FREE_SEGMENT_COUNT: u64 = 3 * SEGMENTS_PER_CHECKPOINT + 2;
 const RESERVE_PER_LOW_DISK_SEGMENT: u64 = 16;
 /// A segment grows by this much when a frame of up to [`MAX_SMALL_FRAME_BYTES`] passes its end. The next
 /// frames then overwrite zeros: the fsync of a longer file also writes its metadata, which takes half as
-/// long again and up to three more operations of the device. See `journal/small-groups.md`.
-const GROWTH_BYTES: u64 = 256 << 10;
-const MAX_SMALL_FRAME_BYTES: u64 = GROWTH_BYTES / 16;
+/// long again. A larger step would be in the tail of commits. See `journal/small-groups.md`.
+const GROWTH_BYTES: u64 = 32 << 10;
+const MAX_SMALL_FRAME_BYTES: u64 = GROWTH_BYTES / 4;
 
 struct FreeSegment {
     number: u64,
