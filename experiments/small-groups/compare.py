@@ -13,15 +13,17 @@ from pathlib import Path
 WORKLOADS = Path(__file__).parents[2] / "workloads"
 PEAK = f"{WORKLOADS}/peak.toml --host-cores 16 --time-table"
 SHORT = "--max-size-mib 1 --no-archive --verify-percent 2"
-LONG = f"{PEAK} --max-size-mib 5 --latency 25ms --warmup 30s --duration 60s --verify-percent 2"
+LONG = f"{PEAK} --max-size-mib 2 --latency 25ms --verify-percent 2"
+# The first point of the load starts 60 s after the seeding.
+POINT = "--warmup 30s --duration 60s"
 BENCHMARKS = {
     "peak": f"{PEAK} {SHORT} --latency 25ms --warmup 5s --duration 20s",
-    "return": f"{PEAK} {SHORT} --latency 25ms --warmup 5s --duration 30s --fault kill-node@12s+5s",
+    "return": f"{PEAK} {SHORT} --latency 25ms --warmup 5s --duration 25s --fault kill-node@10s+5s",
     "local": f"{PEAK} {SHORT} --actors 200 --warmup 2s --duration 5s",
     "many": "/dev/shm/many.toml --host-cores 16 --time-table --no-archive --verify-percent 1 --latency 25ms --warmup 10s --duration 30s",
-    "archive": LONG,
-    "archive-in-memory": f"{LONG} --archive-option url=/dev/shm/archive",
-    "no-archive": f"{LONG} --no-archive",
+    "archive": f"{LONG} {POINT}",
+    "archive-in-memory": f"{LONG} {POINT} --archive-option url=/dev/shm/archive",
+    "no-archive": f"{LONG} --warmup 20s --duration 30s --no-archive",
 }
 # The node's cores, and the arguments of measure_node.
 NODE_CASES = {

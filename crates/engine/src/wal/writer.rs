@@ -19,11 +19,11 @@ const SEGMENTS_PER_CHECKPOINT: u64 = 8;
 const MAX_FREE_SEGMENT_COUNT: u64 = 3 * SEGMENTS_PER_CHECKPOINT + 2;
 /// On a low disk, the frames that checkpoints have covered take about this share of the reserve.
 const RESERVE_PER_LOW_DISK_SEGMENT: u64 = 16;
-/// A segment grows by this much when a frame of up to [`MAX_SMALL_FRAME_BYTES`] passes its end. The next
+/// A segment grows by this many times a frame of up to [`MAX_SMALL_FRAME_BYTES`] that passes its end. The next
 /// frames then overwrite zeros: the fsync of a longer file also writes its metadata, which takes half as
 /// long again. A larger step would be in the tail of commits. See `journal/small-groups.md`.
-const GROWTH_BYTES: u64 = 32 << 10;
-const MAX_SMALL_FRAME_BYTES: u64 = GROWTH_BYTES / 4;
+const GROWTH_FACTOR: u64 = 8;
+const MAX_SMALL_FRAME_BYTES: u64 = 16 << 10;
 
 struct FreeSegment {
     number: u64,
@@ -152,7 +152,8 @@ impl WalWriter {
         let offset = extent.end.offset;
         let mut end = header.compute_end(offset).offset;
         if end > self.segment_length && end - offset <= MAX_SMALL_FRAME_BYTES && !self.is_disk_low {
-            let growth_end = offset + GROWTH_BYTES.min(self.low_disk_segment_bytes);
+            let growth_end =
+                offset + (GROWTH_FACTOR * (end - offset)).min(self.low_disk_segment_bytes);
             end = end.max(growth_end.min(self.segment_bytes).next_multiple_of(BLOCK_BYTES as u64));
         }
         frame.resize((end - offset) as usize, 0);
