@@ -57,8 +57,6 @@ the old code had 141 threads in its one complete run, and did not finish the oth
 A first design compared the whole backlog with that limit. One stalled shard would then have stopped every large writer, and so would one `VACUUM`. The flushers therefore report the backlog of stalled databases,
 and each database's beyond 4 MiB, and neither counts. Small commits are never deferred for this reason: they merge in the backlog, which makes an overloaded store faster.
 
-A Node.js body is deferred too, but its wait is not counted, so it is refused only by the number of queued calls. A batch is refused as in Rust.
-
 ## Not built
 
 - Layers that refer to the WAL's blocks would save one write of four, but its segments could no longer be reused in place.

@@ -123,6 +123,8 @@ pub struct Runner {
     /// The bodies that have been admitted and have not begun.
     requests: VecDeque<(LeaseRequest, AdmissionTime)>,
     admission: BodyAdmission,
+    /// Whether `step` starts a deferred body, whose wait counts as queue time.
+    is_deferred: bool,
     waker: Waker,
     notifier: Arc<Notifier>,
     pub database_id: u32,
@@ -141,6 +143,7 @@ impl Runner {
             is_committing: false,
             requests: VecDeque::new(),
             admission: BodyAdmission::new(&database),
+            is_deferred: false,
             waker,
             notifier,
             database_id,
@@ -202,7 +205,12 @@ impl Runner {
     fn poll_step(&mut self, response: &mut Writer) -> Result<(), Failure> {
         let Some(mut step) = self.step.take() else { return Ok(()) };
         match step.as_mut().poll(&mut Context::from_waker(&self.waker)) {
-            Poll::Ready(output) => (*response, self.body) = output?,
+            Poll::Ready(output) => {
+                if std::mem::take(&mut self.is_deferred) {
+                    self.end_wait();
+                }
+                (*response, self.body) = output?;
+            }
             Poll::Pending => self.step = Some(step),
         }
         Ok(())
@@ -217,13 +225,21 @@ impl Runner {
         Ok(())
     }
 
+    fn end_wait(&mut self) {
+        self.admission.end_wait(self.requests.front().map(|(_, admission)| *admission));
+    }
+
     fn begin_body(&mut self, flags: u32, response: &mut Writer) -> Result<(), Failure> {
         assert!(self.body.is_none() && self.step.is_none(), "a body began during another call");
         self.is_committing = false;
         let (mut request, _) = self.requests.pop_front().ok_or_else(build_malformed_failure)?;
-        self.admission.end_wait(self.requests.front().map(|(_, admission)| *admission));
+        self.end_wait();
         let poll = Pin::new(&mut request).poll(&mut Context::from_waker(Waker::noop()));
         let Poll::Ready(lease) = poll else {
+            self.is_deferred = request.is_deferred();
+            if self.is_deferred {
+                self.admission.start_wait();
+            }
             let step =
                 async move { BodyLease::new(request.await?, flags).wait_until_startable().await };
             return self.start_step(step, response);

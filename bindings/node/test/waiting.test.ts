@@ -3,8 +3,9 @@
 import assert from "node:assert/strict";
 import { once } from "node:events";
 import { after, test } from "node:test";
+import { setTimeout as sleep } from "node:timers/promises";
 import { type Database, type Host, RetryableError, StoppedError } from "pagegate";
-import { Cluster, isPending } from "./cluster.js";
+import { Cluster, isPending, waitUntil } from "./cluster.js";
 
 const cluster = await Cluster.start();
 const host = await cluster.connectHost();
@@ -113,6 +114,36 @@ test("a refusal is retryable and applies nothing", async () => {
   await appendRow(db, 2, 700_000);
   await db.close();
   assert.deepEqual(await readStoredRows("refusal"), [0, 2]);
+});
+
+test("bodies are deferred while waiting commits fill their memory, and then refused", async () => {
+  const owner = await cluster.connectHost("memory_mib = 64\ndatabase_backlog_mib = 1");
+  const large = await createDatabase(owner, "deferral/large");
+  const db = await createDatabase(owner, "deferral/small");
+  const admitted: PromiseLike<unknown>[] = [];
+  let isRefused = false;
+  await cluster.runStalled(async () => {
+    await appendRow(large, 0, 700_000);
+    admitted.push(appendRow(large, 1, 5_000_000));
+    await waitUntil(() => owner.getStatistics().waitingCommitBytes > 0);
+    for (let n = 0; n < 1000 && !(isRefused as boolean); n++) {
+      const call = appendRow(db, n).then(
+        () => n,
+        (error: unknown) => {
+          assert(error instanceof RetryableError);
+          isRefused = true;
+        },
+      );
+      admitted.push(call);
+      await sleep(10);
+    }
+    assert(isRefused && (await isPending(admitted[1] ?? assert.fail())));
+  });
+  const results = await Promise.all(admitted);
+  await db.close();
+  const expected = results.filter((result) => typeof result === "number");
+  assert(expected.length > 10);
+  assert.deepEqual(await readStoredRows("deferral/small"), expected);
 });
 
 test("a synchronous body runs once, when its database is local, or is refused", async () => {

@@ -488,6 +488,11 @@ impl LeaseRequest {
         Self(state, CallTiming::start_call())
     }
 
+    /// Returns whether the last poll has found its turn, and a reason to defer its start.
+    pub fn is_deferred(&self) -> bool {
+        matches!(self.0, RequestState::Deferred(_))
+    }
+
     /// Returns the request if it has been admitted, and otherwise the error that awaiting it gives.
     pub fn check_admission(self) -> Result<Self, Error> {
         match self.0 {
