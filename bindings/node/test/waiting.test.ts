@@ -117,16 +117,17 @@ test("a refusal is retryable and applies nothing", async () => {
 });
 
 test("bodies are deferred while waiting commits fill their memory, and then refused", async () => {
-  const owner = await cluster.connectHost("memory_mib = 64\ndatabase_backlog_mib = 1");
-  const large = await createDatabase(owner, "deferral/large");
+  const owner = await cluster.connectHost("memory_mib = 64\nhost_backlog_mib = 2");
+  const rooms = await Promise.all(
+    listIntegers(5).map((n) => createDatabase(owner, `deferral/${String(n)}`)),
+  );
   const db = await createDatabase(owner, "deferral/small");
   const admitted: PromiseLike<unknown>[] = [];
   let isRefused = false;
   await cluster.runStalled(async () => {
-    await appendRow(large, 0, 700_000);
-    admitted.push(appendRow(large, 1, 5_000_000));
-    await waitUntil(() => owner.getStatistics().waitingCommitBytes > 0);
-    for (let n = 0; n < 1000 && !(isRefused as boolean); n++) {
+    admitted.push(...rooms.map((room) => appendRow(room, 0, 1_600_000)));
+    await waitUntil(() => owner.getStatistics().waitingCommitBytes > 6_400_000);
+    for (let n = 0; n < 1000 && !isRefused; n++) {
       const call = appendRow(db, n).then(
         () => n,
         (error: unknown) => {
@@ -137,7 +138,7 @@ test("bodies are deferred while waiting commits fill their memory, and then refu
       admitted.push(call);
       await sleep(10);
     }
-    assert(isRefused && (await isPending(admitted[1] ?? assert.fail())));
+    assert(isRefused && (await isPending(admitted[rooms.length] ?? assert.fail())));
   });
   const results = await Promise.all(admitted);
   await db.close();

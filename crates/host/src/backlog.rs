@@ -103,6 +103,12 @@ impl HostBacklog {
         state.used_bytes - state.queued_bytes
     }
 
+    /// Returns whether a commit waits for the host's limit, and not only for its database's.
+    #[cold]
+    pub fn has_waiters(&self) -> bool {
+        self.state.lock().waiters.iter().any(|waiters| !waiters.is_empty())
+    }
+
     pub fn get_flushed_bytes(&self) -> u64 {
         self.state.lock().flushed_bytes
     }

@@ -3,10 +3,11 @@
 //!
 //! | Condition | Deferred calls |
 //! |---|---|
-//! | The commits that wait for the backlog have filled their memory | All |
+//! | The threads that wait for the local files have filled their memory | All |
+//! | The commits that wait for the backlog have filled their memory | Those of databases with large commits, and all if the host's backlog is full |
 //! | The store makes progress, but needs longer than `max_queue_delay` for the backlog | Those of databases with large commits |
 //!
-//! The second condition omits stalled databases, and a store that makes no progress at all: the
+//! The last condition omits stalled databases, and a store that makes no progress at all: the
 //! backlog exists to absorb a stall. No commit waits for a deferred call, so deferring cannot deadlock.
 
 use std::collections::VecDeque;
@@ -35,6 +36,9 @@ pub(crate) const STALL_DURATION: Duration = Duration::from_millis(250);
 /// with the others, which therefore do not wait for all of it.
 pub(crate) const MAX_COUNTED_DATABASE_BYTES: usize = 4 << 20;
 
+/// A waiting commit counts as at most this fraction of their limit, so that one defers no call.
+const MIN_WAITING_COMMIT_COUNT: usize = 4;
+
 /// What a flusher thread knows of the store.
 #[derive(Clone, Copy, Default)]
 pub(crate) struct StoreSample {
@@ -44,8 +48,12 @@ pub(crate) struct StoreSample {
 }
 
 pub struct Backpressure {
-    /// The commits that wait for the backlog.
-    pub waiting_commits: Arc<MemoryCounter>,
+    /// The commits that wait for the backlog, and the part of them beyond `max_counted_bytes` each.
+    waiting_commits: Arc<MemoryCounter>,
+    waiting_excess: Arc<MemoryCounter>,
+    max_counted_bytes: usize,
+    /// The library threads that wait for the queue of the local files, with their transactions.
+    pub(crate) blocked_threads: Arc<MemoryCounter>,
     /// The expected commits of the calls that have been released, and have not started.
     released_commits: Arc<MemoryCounter>,
     backlog: Arc<HostBacklog>,
@@ -77,6 +85,9 @@ impl Backpressure {
         let (waiters, is_releasing, is_sampling) = Default::default();
         Arc::new(Self {
             waiting_commits: MemoryCounter::new(waiting_limit_bytes),
+            waiting_excess: MemoryCounter::new(usize::MAX),
+            max_counted_bytes: waiting_limit_bytes / MIN_WAITING_COMMIT_COUNT,
+            blocked_threads: MemoryCounter::new(waiting_limit_bytes),
             released_commits: MemoryCounter::new(usize::MAX),
             backlog,
             flushers: Mutex::default(),
@@ -98,8 +109,36 @@ impl Backpressure {
     /// Returns whether the next call of `generation` has to await [`LocalGeneration::wait_for_start`].
     #[inline]
     pub fn must_defer(self: &Arc<Self>, generation: &LocalGeneration) -> bool {
-        self.waiting_commits.is_full()
-            || generation.activity.predict_large_commit() > 0 && self.is_store_behind()
+        let is_large = generation.activity.predict_large_commit() > 0;
+        self.lacks_memory_for(is_large) || is_large && self.is_store_behind()
+    }
+
+    /// Returns whether a call of `generation` that was released has to be deferred again.
+    pub fn lacks_memory(&self, generation: &LocalGeneration) -> bool {
+        self.lacks_memory_for(generation.activity.predict_large_commit() > 0)
+    }
+
+    #[inline]
+    fn lacks_memory_for(&self, is_large: bool) -> bool {
+        self.blocked_threads.is_full()
+            || self.waiting_commits.is_full() && (is_large || self.backlog.has_waiters())
+    }
+
+    /// Returns whether a library thread waits for the local files, whose own timeout ends that wait.
+    pub(crate) fn is_disk_behind(&self) -> bool {
+        self.blocked_threads.get_used_bytes() > 0
+    }
+
+    pub(crate) fn charge_waiting_commit(&self, bytes: usize) -> [MemoryCharge; 2] {
+        let counted_bytes = bytes.min(self.max_counted_bytes);
+        [
+            self.waiting_commits.charge(counted_bytes),
+            self.waiting_excess.charge(bytes - counted_bytes),
+        ]
+    }
+
+    pub(crate) fn count_waiting_bytes(&self) -> usize {
+        self.waiting_commits.get_used_bytes() + self.waiting_excess.get_used_bytes()
     }
 
     #[cold]
@@ -145,7 +184,7 @@ impl Backpressure {
             let mut state = self.state.lock();
             while let Some(&(expected_bytes, ref sender)) = state.waiters.front()
                 && (sender.is_closed()
-                    || !self.waiting_commits.is_full()
+                    || !self.lacks_memory_for(expected_bytes > 0)
                         && (expected_bytes == 0 || self.has_space(&mut state)))
             {
                 let (_, sender) = state.waiters.pop_front().expect("it has a first waiter");

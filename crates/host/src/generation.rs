@@ -328,8 +328,8 @@ impl LocalGeneration {
     }
 
     /// Counts the `bytes` of a commit that waits for the backlog.
-    pub fn charge_waiting_commit(&self, bytes: usize) -> MemoryCharge {
-        self.context.store.backpressure.waiting_commits.charge(bytes)
+    pub fn charge_waiting_commit(&self, bytes: usize) -> [MemoryCharge; 2] {
+        self.context.store.backpressure.charge_waiting_commit(bytes)
     }
 
     pub fn get_sqlite_memory(&self) -> &Arc<MemoryCounter> {
@@ -349,7 +349,9 @@ impl LocalGeneration {
                 _ = self.wait_until_stopped() => return None,
                 result = wait => if let Ok(permit) = result { return permit.ok() },
             }
-            if store.backlog.get_flushed_bytes() == flushed_bytes {
+            if store.backlog.get_flushed_bytes() == flushed_bytes
+                && !store.backpressure.is_disk_behind()
+            {
                 self.stop(StopReason::DurabilityTimeout);
             }
         }

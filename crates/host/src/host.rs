@@ -72,6 +72,7 @@ impl Host {
         )?;
         let limits = config.compute_memory_limits();
         local_files.add_patch_memory(limits.local_patch_bytes);
+        local_files.count_blocked_threads(store.backpressure.blocked_threads.clone());
         let memory = Arc::new(MemoryBudget::new((config.page_cache_mib << 20) / PAGE_SIZE));
         let prefetch_pacer = PagePacer::new(config.prefetch_mib_per_s).map(Arc::new);
         let busiest_candidates = Arc::<BusiestCandidates>::default();

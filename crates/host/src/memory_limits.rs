@@ -17,7 +17,7 @@ pub(crate) fn compute_default_memory_mib(process_limit_bytes: u64) -> usize {
 pub struct MemoryLimits {
     /// The caches, schemas and statements of the library's SQLite connections.
     pub sqlite_bytes: usize,
-    /// Commits that wait for the backlog.
+    /// Commits that wait for the backlog. Threads that wait for the local files have as much.
     pub waiting_commit_bytes: usize,
     /// Calls that wait for their turn.
     pub queued_call_bytes: usize,
@@ -35,7 +35,7 @@ impl MemoryLimits {
     pub(crate) fn new(remainder_mib: usize, page_cache_mib: usize) -> Self {
         let remainder_bytes = remainder_mib << 20;
         Self {
-            sqlite_bytes: remainder_bytes / 2,
+            sqlite_bytes: remainder_bytes / 8 * 3,
             waiting_commit_bytes: remainder_bytes / 8,
             queued_call_bytes: (remainder_bytes / 8).min(256 << 20),
             local_patch_bytes: ((page_cache_mib << 20) / 8).min(remainder_bytes / 16),
@@ -115,7 +115,7 @@ mod tests {
         for (remainder_mib, page_cache_mib) in [(16, 48), (64, 32), (2048, 1024), (1 << 20, 0)] {
             let limits = MemoryLimits::new(remainder_mib, page_cache_mib);
             let total_bytes = limits.sqlite_bytes
-                + limits.waiting_commit_bytes
+                + 2 * limits.waiting_commit_bytes
                 + limits.queued_call_bytes
                 + limits.local_patch_bytes
                 + limits.read_ahead_bytes

@@ -50,7 +50,7 @@ impl Host {
             peak_backlog_bytes: backlog.get_peak_bytes(),
             refusal_count: backlog.refusal_count.load(Relaxed),
             cached_bytes: self.memory.get_page_count() * PAGE_SIZE,
-            waiting_commit_bytes: backpressure.waiting_commits.get_used_bytes(),
+            waiting_commit_bytes: backpressure.count_waiting_bytes(),
             sqlite_bytes: sqlite_memory.get_used_bytes(),
             local_file_bytes: self.local_files.get_used_bytes(),
             fetched_page_count: metrics.fetched_page_count.get(),
@@ -123,6 +123,11 @@ impl Host {
                 "waiting_commit_bytes",
                 "Commits that wait for the backlog",
                 statistics.waiting_commit_bytes,
+            ),
+            (
+                "blocked_thread_bytes",
+                "An estimate for the threads that wait for the local files",
+                self.context.store.backpressure.blocked_threads.get_used_bytes(),
             ),
             (
                 "queued_call_bytes",

@@ -515,7 +515,7 @@ impl Task for ReleasedJob {
     fn run(self: Arc<Self>) {
         let (queue, has_permit) = (self.queue.clone(), self.permit.lock().take().is_some());
         // The jobs that were released with this one may have filled that memory again.
-        match has_permit && queue.context.backpressure.waiting_commits.is_full() {
+        match has_permit && queue.context.backpressure.lacks_memory(&queue.generation) {
             true => queue.defer_job(),
             false => queue.run_job(),
         }

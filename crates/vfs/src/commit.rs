@@ -79,7 +79,7 @@ pub struct PendingCommit {
     staging: Box<Staging>,
     patches: EncodedPatches,
     /// Present if it has to wait for the backlog. It then keeps only its patches.
-    waiting_charge: Option<MemoryCharge>,
+    waiting_charge: Option<[MemoryCharge; 2]>,
     /// The database's wake time, if the commit may change it.
     pub(crate) wake_time: Option<Option<WakeTime>>,
 }

@@ -112,7 +112,7 @@ async fn deferred_calls_end_with_the_durability_timeout() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn connections_of_distinct_schemas_stay_within_the_budget() {
-    const SQLITE_LIMIT_BYTES: usize = 16 << 20;
+    const SQLITE_LIMIT_BYTES: usize = 12 << 20;
     let cluster = TestCluster::start().await;
     let host = cluster
         .connect_host_with(|config| {
@@ -197,4 +197,27 @@ async fn writers_that_await_each_local_commit_are_slowed_and_never_refused() {
     }
     writers.join_all().await;
     assert_eq!(host.get_statistics().refusal_count, 0);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn large_waiting_commit_of_one_database_defers_no_call_of_another() {
+    let cluster = TestCluster::start().await;
+    let host = cluster
+        .connect_host_with(|config| {
+            config.set_memory_mib(64);
+            config.database_backlog_mib = 1;
+        })
+        .await;
+    let mut rooms = create_rooms(&host, 2, 1).await;
+    let (mut other, loaded) = (rooms.remove(0), rooms.remove(0));
+    cluster.inject_fault(None, Fault::Stall(UNTIL_CLEARED)).await;
+    drop(submit_sql(&loaded, REWRITE_ALL).await.unwrap());
+    let large_call = submit_sql(&loaded, "UPDATE item SET payload = randomblob(5000000)");
+    wait_until("the commit waits", async || host.get_statistics().waiting_commit_bytes > 0).await;
+
+    drop(submit_sql(&other, REWRITE_ALL).await.unwrap());
+    assert!(host.get_statistics().waiting_commit_bytes > 0, "the call waited for that commit");
+    cluster.inject_fault(None, Fault::Clear).await;
+    large_call.durable().await.unwrap();
+    assert_eq!(query_value::<i64>(&mut other, "SELECT count(*) FROM item").await, 1);
 }
