@@ -37,6 +37,12 @@ fn create_runtime() {
     }
 }
 
+#[module_init]
+fn register_heap_trim() {
+    // SAFETY: any thread may call it at any time.
+    pagegate::binding::set_heap_trim_hook(|| unsafe { libmimalloc_sys::mi_collect(true) });
+}
+
 /// A batch is allocated on one thread and freed on another, which is slow in glibc's allocator; see
 /// journal/node-transactions.md. SQLite and Node.js keep their own.
 #[global_allocator]

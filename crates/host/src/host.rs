@@ -78,7 +78,11 @@ impl Host {
         let busiest_candidates = Arc::<BusiestCandidates>::default();
         let context = GenerationContext {
             registry: Registry::new(),
-            activations: idle::start_idle_tracker(&runtime.handle, busiest_candidates.clone()),
+            activations: idle::start_idle_tracker(
+                &runtime.handle,
+                busiest_candidates.clone(),
+                config.get_memory_mib(),
+            ),
             prefetch_jobs: page_prefetch::start_prefetcher(&runtime.handle, prefetch_pacer.clone()),
             prefetch_pacer,
             miss_latency: Default::default(),

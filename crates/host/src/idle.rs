@@ -9,6 +9,7 @@ use tokio::sync::mpsc;
 
 use crate::activity::BusiestCandidates;
 use crate::generation::{IDLE_MARKER, LocalGeneration};
+use crate::heap_trim::{HeapMonitor, trim_heap};
 
 const TRIM_INTERVAL: Duration = Duration::from_secs(1);
 
@@ -19,19 +20,21 @@ const MIN_HEAP_TRIM_DATABASE_COUNT: usize = 64;
 pub(crate) fn start_idle_tracker(
     runtime: &Handle,
     candidates: Arc<BusiestCandidates>,
+    memory_mib: usize,
 ) -> mpsc::UnboundedSender<Weak<LocalGeneration>> {
     let (activations, receiver) = mpsc::unbounded_channel();
-    runtime.spawn(trim_generations(receiver, candidates));
+    runtime.spawn(trim_generations(receiver, candidates, HeapMonitor::new(memory_mib)));
     activations
 }
 
 async fn trim_generations(
     mut activations: mpsc::UnboundedReceiver<Weak<LocalGeneration>>,
     candidates: Arc<BusiestCandidates>,
+    mut heap: HeapMonitor,
 ) {
     let (mut generations, mut peak_count) = (Vec::new(), 0);
     while !generations.is_empty() || activations.recv_many(&mut generations, 1).await > 0 {
-        tokio::time::sleep(TRIM_INTERVAL).await;
+        heap.monitor_for(TRIM_INTERVAL).await;
         generations.extend(std::iter::from_fn(|| activations.try_recv().ok()));
         peak_count = generations.len().max(peak_count);
         let candidates = candidates.clone();
@@ -51,19 +54,6 @@ async fn trim_generations(
             peak_count = generations.len();
             drop(tokio::task::spawn_blocking(trim_heap));
         }
-    }
-}
-
-/// Returns the C heap's free pages to the kernel. glibc otherwise keeps those that lie between live
-/// allocations. It locks each arena meanwhile, so this runs only after a fall of the load.
-fn trim_heap() {
-    #[cfg(all(target_os = "linux", target_env = "gnu"))]
-    {
-        // SAFETY: this is the signature of glibc's function, which has no preconditions.
-        unsafe extern "C" {
-            safe fn malloc_trim(pad_bytes: usize) -> std::ffi::c_int;
-        }
-        malloc_trim(0);
     }
 }
 

@@ -13,7 +13,9 @@ use std::sync::Arc;
 
 pub use calls::{stop_after_flush, submit_call};
 use pagegate_host::{CallTiming, Task};
-pub use pagegate_host::{ProgressObserver, SlowCall, SlowCallObserver, block_on};
+pub use pagegate_host::{
+    ProgressObserver, SlowCall, SlowCallObserver, block_on, set_heap_trim_hook,
+};
 use pagegate_protocol::cpu_cache::AddressRange;
 pub use pagegate_protocol::cpu_cache::prefetch;
 pub use pagegate_vfs::{
