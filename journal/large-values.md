@@ -32,7 +32,7 @@ A cluster reaches that rate by spreading it over more nodes.
 |---|---|
 | A page that keeps under an eighth of its base gets a reset patch | Its patch had the same size, but a merge had to read every older version, apply them and verify the result. It now copies the newest. |
 | Up to four merges at once from three quarters of the allowed debt, if the disk has space for all | The serial stage above |
-| A patch list is reserved at once, a thread keeps 512 KiB of staged pages, and commits up to 512 KiB share their memory with their chunks | One copy less on the SQL thread, and one on the flusher |
+| A patch list is reserved at once, and commits up to 512 KiB share their memory with their chunks | One copy less on the SQL thread, and one on the flusher |
 | A host's credit may reach 64 MiB instead of 32 | 32 MiB in a round trip of 30 ms is just 1 GiB/s |
 | The writer of the local files wakes one caller for 32 pages | See below |
 | No patch is attempted for an evicted page that was reset | It read the old page and compared it, for nothing |

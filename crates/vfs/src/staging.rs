@@ -19,7 +19,7 @@ use pagegate_host::cache::PageCache;
 pub(super) const SECTOR_SIZE: usize = 512;
 
 /// A thread keeps the buffers of a transaction of up to this many pages for its next one.
-const MAX_REUSED_PAGE_COUNT: usize = 128;
+const MAX_REUSED_PAGE_COUNT: usize = 64;
 /// The most that a patch list grows by at once, ahead of its patches.
 const MAX_RESERVED_PATCH_BYTES: usize = 1 << 20;
 
