@@ -57,6 +57,18 @@ the old code had 141 threads in its one complete run, and did not finish the oth
 A first design compared the whole backlog with that limit. One stalled shard would then have stopped every large writer, and so would one `VACUUM`. The flushers therefore report the backlog of stalled databases,
 and each database's beyond 4 MiB, and neither counts. Small commits are never deferred for this reason: they merge in the backlog, which makes an overloaded store faster.
 
+## Results
+
+Three runs on a quiet machine, before the fix of the collapse: 200 rooms with values of 64 KiB, four cores for the host and two for each node, and 6,000 commits/s offered.
+
+| Last 5 s | Durable/s | Ticket p99, ms | Quiet rooms' p99, ms | Backlog, MiB |
+|---|--:|--:|--:|--:|
+| Run 1, whose virtual cores waited 21 s for real ones | 3,065 | 2,086 | 100 | 43 |
+| Run 2 | 5,259 | 701 | 86 | 82 |
+| Run 3 | 5,480 | 640 | 75 | 72 |
+
+The rest was refused. The nodes used 1.7 to 1.8 of their two cores, so that is 330 to 340 MiB/s, hardly more than the 310 to 335 before: the gain is the latency. `value-stream.toml` was not repeated at full size after the fix.
+
 ## Not built
 
 - Layers that refer to the WAL's blocks would save one write of four, but its segments could no longer be reused in place.

@@ -74,3 +74,17 @@ earlier code served 950 of 1,280 calls/s without any fault. The mass open serves
 slow because the link first carries 300 MiB of hot pages and 1 GiB for the local files, which take 23 s; calls wait for up to 21 s meanwhile.
 
 My first load was 1,280 calls/s. I took its collapse for the failed disk's, but the link had been full before the fault.
+
+## Point lookups in a full cache
+
+A first miss fetched 16 pages whenever a room had 32 in memory, although each displaced a used one. A first fix fetched one page in a full cache, and was reverted: a later scan sometimes fetched 891 pages for 300.
+My first explanation, that read-ahead also went backwards, was only a small part. A model of the cache in Python showed the rest. A plan skipped the pages that were present, and its own pages then evicted those. Each became a miss,
+which fetched a whole plan further ahead, and that evicted the unread pages of the previous one.
+
+| Pages fetched by a scan of 300, the worst of 200 states of a cache with | 20 pages | 40 | 140 |
+|---|--:|--:|--:|
+| A plan of `limit` absent pages | 615 | 921 | 4,392 |
+| The same, never backwards | 585 | 870 | 2,784 |
+| **The absent ones among the next `limit` pages** | 300 | 315 | 292 |
+
+With 800 MiB of rooms on 256 MiB of caches, one run fetched 0.7 pages for each commit, where `fcdbd0b` fetched 12.

@@ -102,3 +102,16 @@ Seconds, three runs each, with the command and three nodes on four cores. Each e
 
 100,000 single-row commits through `sql` took 0.6 to 0.7 s. A large import is bound by one database's window, 2 MiB per round trip, and holds
 twice the file in memory.
+
+## Databases with statistics of their own
+
+`task-board.toml` runs `ANALYZE` on data that differs between databases, so none shares a connection. One run each, with five cores for the host and databases of 1 MiB:
+
+| Workload | Commits/s | Host CPU, us | SQLite on `:memory:`, us |
+|---|--:|--:|--:|
+| `task-board`, 1,000 databases | 57,000 | 84 | 64 |
+| `synchronized-ticks`, 500 | 25,000 | 53 | 46 |
+| `text-search`, 500 | 25,000 | 82 | 78 |
+
+The first is the worst gap, and its profile is flat: the library's threads alone take what stock SQLite does, as they lose the warm connection that pays for replication elsewhere. Sharing would make a plan depend on another
+database's statistics. Nothing was changed.
