@@ -52,6 +52,7 @@ These shaped everything else:
 - [A host's memory and its idle links](host-resources.md)
 - [Host options](host-options.md)
 - [Explaining a slow call](slow-calls.md)
+- [Large values](large-values.md)
 
 ### The network
 
@@ -73,6 +74,9 @@ These shaped everything else:
 - [Partitions of the storage node](node-partitions.md)
 - [Work that grew with a node's size](scans-under-the-lock.md)
 - [Idle databases on disk](idle-index.md)
+- [Short entries in the WAL](wal-slots.md)
+- [The cost of a group, a frame and an append](small-groups.md)
+- [Background threads on a node with two cores](node-scheduling.md)
 
 ### Recovery and placement
 
