@@ -11,3 +11,6 @@
 5. Which rate do these machines hold, and what saturates first?
 
 The bucket needs about 850 GiB, so it is a distributed MinIO. A rehearsal with 6 nodes, 3 hosts and 2 MinIO machines first measures what one such machine takes.
+
+The first run left one more question, which needs the packets of a full-size node but not 180 of them: which frame interval gives the least latency on a saturated
+node? It ran on 12 nodes and 100 host processes, on 50 machines of one core.
