@@ -2,8 +2,8 @@
 
 ## Problem
 
-At [full size](full-fleet.md) with arbitrary placement, tickets had a p50 of 70 ms beside a probe of 32. A node asked its hosts for 10,000 frames/s whatever they cost. The process spent
-about 12 us on each, but the machine about 110, most of it in a tunnel. The commit thread was running or waiting for a core 86% of the time.
+At [full size](full-fleet.md) with arbitrary placement, tickets had a p50 of 70 ms beside a probe of 32. A node asked its hosts for 10,000 frames/s whatever they cost. The process used
+half a core, and the tunnel nearly twice that. The commit thread was running or waiting for a core 86% of the time.
 
 ## The rig
 

@@ -71,7 +71,7 @@ The slowest ticket took 62.7 s, before any fault, on a host that was behind with
    The zone's loss had a worst second with a p99 of 3.1 s, and its return one of 2.5 s; single tickets took 8 s. The target is 1 s. After the power loss, commits resumed in 3 to 7 s.
 4. **No: one of eight points under load was consistent, and the newest became 482 s old.** The pause was not the problem. In each point 15 to 101 shards failed, because a member was
    moving, lagging or too slow for the 45 s, and a point needs all 4,096.
-5. 3.1 million commits/s. Above that, some hosts fell 20 s behind while a fifth of their cores was idle: their one flusher thread was saturated, and paused their calls.
+5. 3.1 million commits/s. Above that, some hosts fell 20 s behind while a fifth of their cores was idle. Inferred: their one flusher thread was saturated, and paused their calls.
 
 ## What went wrong in the method
 

@@ -4,7 +4,7 @@
 //! 500 us would saturate it. The node measures its total rate, and tells its hosts the least interval
 //! between two frames of one connection. Below the target rate that interval is 0.
 //!
-//! The kernel and the network's software can spend ten times as much on a frame, outside this process.
+//! The kernel and the network's software can spend more than that on a frame, outside this process.
 //! So the target falls while the threads that read the frames wait for a core. See `journal/frame-pacing.md`.
 
 mod core_wait;
