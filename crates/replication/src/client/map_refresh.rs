@@ -17,14 +17,18 @@ const REQUEST_INTERVAL: Duration = Duration::from_millis(100);
 pub(super) const STALL_INTERVAL: Duration = Duration::from_millis(500);
 /// The nodes that one refresh asks. Asking all would connect each host to each node at once.
 const REFRESH_NODE_COUNT: usize = 8;
+/// While a node of its own is connected, a client replaces one of those nodes in this interval. All
+/// hosts stall at once in an overload, and their handshakes would add to it; see `journal/thousand-hosts.md`.
+const ROTATION_INTERVAL: Duration = Duration::from_secs(2);
 
 /// The earliest times of the next requests for the map.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
 pub(super) struct MapRefresh {
     next_request: Duration,
     next_broadcast: Duration,
-    /// The index in the map of the first node that the next refresh asks.
-    next_node_index: usize,
+    next_rotation: Duration,
+    /// How far the nodes that the next refresh asks are from the client's first node, in the map.
+    node_offset: usize,
 }
 
 impl Client {
@@ -61,19 +65,38 @@ impl Client {
         }
     }
 
-    /// Asks the next few known nodes for a newer map, unless that was done within the last 500 ms.
+    /// Asks a few known nodes for a newer map, unless that was done within the last 500 ms.
     pub fn refresh_map(&mut self, now: Duration, output: &mut impl ClientOutput) {
         if now >= self.map_refresh.next_broadcast {
             count_branch("client: map refresh sent");
             self.map_refresh.next_broadcast = now + STALL_INTERVAL;
-            let (known, first) = (&self.map.nodes, self.map_refresh.next_node_index);
-            let count = known.len().min(REFRESH_NODE_COUNT);
-            let mut nodes: Vec<_> =
-                known.iter().cycle().skip(first).take(count).map(|it| it.id).collect();
+            let mut nodes = self.select_refresh_nodes(now);
             nodes.retain(|node| self.window.connections.admit_repeated_request(*node, now));
-            self.map_refresh.next_node_index = (first + count) % known.len();
             output.send(&nodes, &Request::GetMap { known_version: self.map.version });
         }
+    }
+
+    fn select_refresh_nodes(&mut self, now: Duration) -> Vec<NodeId> {
+        let (known, refresh) = (&self.map.nodes, &mut self.map_refresh);
+        if known.len() <= REFRESH_NODE_COUNT {
+            return known.iter().map(|it| it.id).collect();
+        }
+        let connections = &self.window.connections;
+        let iter_connections = || connections.iter_indexes().map(|index| &connections[index]);
+        // Hosts that use different nodes thus ask different ones.
+        let own_node = iter_connections().next().map(|connection| connection.node);
+        let own_index = known.iter().position(|it| Some(it.id) == own_node).unwrap_or(0);
+        let nodes = known.iter().cycle().skip(own_index + refresh.node_offset);
+        let step = if !iter_connections().any(|connection| connection.is_open) {
+            REFRESH_NODE_COUNT
+        } else if now >= refresh.next_rotation {
+            refresh.next_rotation = now + ROTATION_INTERVAL;
+            1
+        } else {
+            0
+        };
+        refresh.node_offset = (refresh.node_offset + step) % known.len();
+        nodes.take(REFRESH_NODE_COUNT).map(|it| it.id).collect()
     }
 
     pub(super) fn handle_map_version(
@@ -88,5 +111,56 @@ impl Client {
             self.map_refresh.next_request = now + REQUEST_INTERVAL;
             output.send(&[node], &Request::GetMap { known_version: self.map.version });
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeSet;
+
+    use pagegate_protocol::{NodeInfo, SessionId};
+
+    use super::*;
+    use crate::client::{ClientOptions, Event};
+
+    const NODE_COUNT: u32 = 120;
+
+    #[derive(Default)]
+    struct AskedNodes(BTreeSet<NodeId>);
+
+    impl ClientOutput for AskedNodes {
+        fn send(&mut self, nodes: &[NodeId], _request: &Request) {
+            self.0.extend(nodes);
+        }
+
+        fn emit(&mut self, _session: SessionId, _event: Event) {}
+    }
+
+    /// Returns the nodes that a client of `own_node` asks during a stall of 10 s.
+    fn list_asked_nodes(own_node: NodeId, is_open: bool) -> BTreeSet<NodeId> {
+        let build_node = |id| NodeInfo {
+            id: NodeId(id),
+            address: format!("node-{id}:1"),
+            zone: format!("zone-{}", id % 3),
+        };
+        let map = ClusterMap::build((0..NODE_COUNT).map(build_node).collect(), 256).unwrap();
+        let (options, mut output) = (ClientOptions::default(), AskedNodes::default());
+        let mut client = Client::new(Arc::new(map), options.clone());
+        let index = client.window.connections.get_or_insert_index(own_node, &options);
+        client.window.connections[index].reset(is_open, Duration::ZERO);
+        (0..20).for_each(|step| client.refresh_map(STALL_INTERVAL * step, &mut output));
+        output.0
+    }
+
+    #[test]
+    fn connected_clients_that_stall_ask_few_nodes_and_different_ones() {
+        let [first, second] = [10, 70].map(|id| list_asked_nodes(NodeId(id), true));
+        assert_eq!([first.len(), second.len()], [REFRESH_NODE_COUNT + 5; 2]);
+        assert!(first.is_disjoint(&second), "{first:?} and {second:?}");
+    }
+
+    #[test]
+    fn a_client_whose_nodes_are_gone_asks_all_others() {
+        assert_eq!(list_asked_nodes(NodeId(70), false).len(), NODE_COUNT as usize);
     }
 }
