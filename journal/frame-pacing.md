@@ -37,6 +37,18 @@ I had also suspected TCP's own acknowledgements, but they are under a tenth of t
 | Send to two replicas promptly and to the third late | Not built. By arithmetic it saves 2.4 ms, and a ticket would wait for the slower of two nodes. |
 | **The target follows the reading thread's time in the run queue** | Chosen. It falls from 10,000/s at 15% to 4,000/s at 35%. That time includes the cost outside the process. |
 
+## Result
+
+One run on the rig, in which the fixed and the following target alternated every 15 s, three times each. The figures are those of the last 10 s of each, in periods of 5 s.
+
+| Target | Frames/s | Node idle / steal, % | Ticket p50 | Median host's p99 | Probe p50 |
+|---|--:|--:|--:|--:|--:|
+| Fixed | 10,100 to 10,200 | 14 to 17 / 15 to 16 | 61 to 64 | 118 to 164 | 35 to 37 |
+| Following | 4,600 to 5,100 | 28 to 33 / 6 to 9 | 44 to 47 | 70 to 124 | 31 to 33 |
+
+That is 1.4 times the probe instead of 1.8. No ticket failed. Two hosts shared a machine without idle time, and fell up to 100 s behind with their arrivals under both targets,
+so the p99 of all tickets was over 20 s for most of the run.
+
 ## The limit
 
 With a frame every 20 ms, a commit waits 10 ms on average for its frame, which is a third of the probe's whole time. So on these machines arbitrary placement cannot come within
