@@ -21,7 +21,7 @@ pooled transactions and a core for each busy thread. Without pinning, p99 was 30
 | 6 | A node is killed or paused: no failed ticket, p99 of the worst second <= RTT + 10 ms | No failed ticket. Killed: 63 and 88 ms. Paused: 51 and 165 ms. | Latency missed |
 | 7 | First durable commit after a move: p99 <= 4 RTT + 10 ms (110 ms) | 108 to 110 ms at 5 MiB; 112 to 116 ms at 60 MiB | Met at 5 MiB; missed by up to 6 ms at 60 |
 | 7 | The old owner's waiters fail within one RTT | 26 ms after the new owner's call, on `c94a56a` | Met |
-| 7 | 2,000 rooms of a lost host commit within 3 s | 1.0 to 1.2 s at 1 MiB each; 3.5 s [with 100 hosts](../docs/scale.md#faults-with-100-hosts) | Met on one machine; missed in the fleet |
+| 7 | 2,000 rooms of a lost host commit within 3 s | 1.0 to 1.2 s at 1 MiB each; 3.5 s [with 100 hosts](fleet-of-0.1.0.md#faults-with-100-hosts) | Met on one machine; missed in the fleet |
 | 8 | Host RSS <= 4 GiB at peak | 1.3 GiB with databases of 1 or 5 MiB; 3.0 GiB in a long stall | Met; larger databases were not run at peak load |
 | 8 | An idle database: <= 128 KiB, no CPU | 68 KiB; 0.2 to 0.5 ms of CPU per second for all 2,000, on own connections | Met with glibc's allocator, once every database is idle |
 | 9 | 100 hosts within 10% of one host | Equal throughput; p99 42 ms, against 33 to 48 ms for one ([scale.md](../docs/scale.md)) | Met with affine placement; 127 ms without |
