@@ -27,6 +27,10 @@ inbox then skipped the buyer's earlier pending messages. The tests had missed it
 timeline, and otherwise replies with that. The sender must commit the timeline before its next delivery, which a fenced sender cannot. That costs one more exchange for each pair of rooms after a restore, and nothing for other
 rooms. Comparing map versions was rejected: a fenced sender can have a new map. So was asking the nodes for the sender's timeline, which adds a round trip to every delivery.
 
+`pagegate-bench chaos --messages` checks this. With the receiver's check disabled, it reported 90 of 96 pairs of restored rooms and 81 of 342 at points; with it, none. Its rooms change owners several times a second. With changes of
+membership on a saturated machine, three runs then found nodes that stayed `lagging`, which was fixed. A fourth violated no promise, but twice waited almost two minutes for an instant at which every shard was complete, and so
+did not reach three kinds of fault. The load is therefore an option, and CI runs it with a fixed membership.
+
 **Recovery** imports every database of a point into an empty cluster. The controller records the point, and the nodes refuse all hosts while that record exists. Otherwise a room that opens with `create`
 would start empty before its import. The record also makes the command resumable: a second run uses the same point and skips the names that exist. Refusing for each shard would let early rooms
 start sooner, but they would then send to rooms that cannot answer.

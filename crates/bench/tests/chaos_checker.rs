@@ -1,6 +1,8 @@
 //! Proves that each check of the chaos checker can fail: one correct history exercises every
 //! promise, and each mutation of it must violate a particular one.
 
+#[path = "chaos_checker/messages.rs"]
+mod messages;
 #[path = "chaos_checker/operator.rs"]
 mod operator;
 

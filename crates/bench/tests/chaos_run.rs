@@ -33,6 +33,11 @@ fn every_promise_holds_under_every_fault() {
 }
 
 #[test]
+fn messages_and_wake_times_keep_their_promises_under_every_fault() {
+    check_local_run("--fixed-membership --messages");
+}
+
+#[test]
 fn every_promise_holds_while_nodes_are_added_removed_and_destroyed() {
     check_local_run("");
 }

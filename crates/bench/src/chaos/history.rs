@@ -329,7 +329,7 @@ impl Recorder {
 }
 
 /// Ends the process, since a call that is not recorded would invalidate the history.
-fn exit_on_error(error: std::io::Error) {
+pub(super) fn exit_on_error(error: std::io::Error) {
     eprintln!("error: cannot write the history: {error}");
     std::process::exit(1);
 }

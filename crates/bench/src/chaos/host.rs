@@ -10,8 +10,8 @@ use std::time::Duration;
 use anyhow::{Context, Result};
 use futures::StreamExt;
 use pagegate::{DatabaseName, HostConfig, OpenOptions};
-use rand::SeedableRng;
 use rand::rngs::Xoshiro256PlusPlus;
+use rand::{Rng, SeedableRng};
 use tokio::sync::oneshot;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, timeout};
@@ -22,6 +22,7 @@ use super::client::Client;
 use super::contents::{TABLE_COUNT, WriteSize};
 use super::handle::Ending;
 use super::history::{Event, Process, Recorder, Request};
+use super::messages::{MessageRecorder, run_message_load};
 use super::options::HostOptions;
 
 /// How long calls, tickets and repairs may take once the faults have ended.
@@ -106,8 +107,16 @@ pub(super) async fn run_host(options: HostOptions) -> Result<()> {
             client.sample_backlog(limit_bytes).await;
         }
     };
+    let message_recorder =
+        options.message_history.as_deref().map(MessageRecorder::open).transpose()?;
+    let send_messages = async {
+        let Some(recorder) = message_recorder else { return std::future::pending().await };
+        run_message_load(config.clone(), recorder, &options.load.name_prefix, seeds.next_u64())
+            .await
+    };
     tokio::select! {
         () = sleep(options.duration) => {}
+        () = send_messages => {}
         () = sample_backlog => {}
         () = wait_for_end_of_input(), if options.parent_clock_id.is_some() => {}
     }

@@ -10,6 +10,7 @@ use rustix::time::{ClockId, clock_gettime};
 use tokio::process::{Child, Command};
 
 use super::history::{Failure, Response, read_history};
+use super::messages::MESSAGE_HISTORY_NAME;
 use super::options::LoadOptions;
 
 /// Returns the time on the clock of the histories.
@@ -57,7 +58,7 @@ impl HostProcesses {
     pub fn start_host(&mut self, index: usize) -> Result<()> {
         // A restarted host must not repeat the operations of its predecessor.
         self.load.seed = self.load.seed.wrapping_add(1 << 20);
-        let LoadOptions { seed, databases, rate, name_prefix } = &self.load;
+        let LoadOptions { seed, databases, rate, name_prefix, has_messages } = &self.load;
         let mut command = Command::new(std::env::current_exe()?);
         command.args(["chaos", "host", "--duration=1year", "--cluster"]).arg(&self.cluster_path);
         command.arg("--history").arg(&self.list_history_paths()[index]).args([
@@ -68,6 +69,9 @@ impl HostProcesses {
             format!("--rate={rate}"),
             format!("--name-prefix={name_prefix}"),
         ]);
+        if *has_messages && self.drivers[index].is_none() {
+            command.arg("--message-history").arg(self.directory.join(MESSAGE_HISTORY_NAME));
+        }
         command.args(self.drivers[index].iter().map(|driver| format!("--driver={driver}")));
         // The temporary files of a killed host are removed with the run's directory.
         command.env("TMPDIR", &self.directory);
@@ -147,7 +151,13 @@ mod tests {
     #[test]
     fn only_an_earlier_process_without_its_own_reply_is_listed() {
         let directory = tempfile::tempdir().unwrap();
-        let load = LoadOptions { seed: 1, databases: 2, rate: 1, name_prefix: String::new() };
+        let load = LoadOptions {
+            seed: 1,
+            databases: 2,
+            rate: 1,
+            name_prefix: String::new(),
+            has_messages: false,
+        };
         let mut hosts =
             HostProcesses::start(Vec::new(), PathBuf::new(), directory.path(), 1, load).unwrap();
         hosts.children.resize_with(6, || None);

@@ -9,12 +9,15 @@ use tokio::sync::watch;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, timeout};
 
-use super::checker::{Promise, check_history};
+use super::checker::{Promise, check_history, check_messages};
 use super::host::{PROGRESS_TIMEOUT, generate_clock_id, verify_databases};
 use super::host_processes::HostProcesses;
+use super::messages::{
+    CallOutcome, MESSAGE_HISTORY_NAME, MessageEvent, read_message_history, verify_rooms,
+};
 use super::nemesis::{Membership, Nemesis, SCRUB_INTERVAL};
 use super::operator::Operator;
-use super::options::LocalOptions;
+use super::options::{LoadOptions, LocalOptions};
 use super::sleeper::Sleeper;
 use super::{print_report, read_histories};
 use crate::system;
@@ -22,6 +25,8 @@ use crate::system;
 /// How long a run may exceed `--duration` to exercise every fault and promise.
 const MAX_EXTENSION: Duration = Duration::from_secs(180);
 const WARMUP_TIME: Duration = Duration::from_secs(1);
+/// The calls of the message load whose outcome must be unknown, so that some of its messages are lost.
+const MIN_UNKNOWN_OUTCOME_COUNT: usize = 50;
 const SHARD_COUNT: u32 = 16;
 
 pub(super) async fn run_locally(options: LocalOptions) -> Result<()> {
@@ -67,7 +72,10 @@ async fn run_in_directory(options: &LocalOptions, directory: &Path) -> Result<()
     let membership = (!options.fixed_membership).then(|| Membership::new(&cluster)).transpose()?;
     let cluster_path = (membership.as_ref())
         .map_or_else(|| cluster.get_config_path(), |it| it.host_config_path.clone());
-    let (load, clock_id) = (options.load.clone(), generate_clock_id());
+    let (load, clock_id) = (
+        LoadOptions { has_messages: options.messages, ..options.load.clone() },
+        generate_clock_id(),
+    );
     let drivers = options.drivers.iter().cloned().map(Some);
     let drivers = (0..options.hosts).map(|_| None).chain(drivers).collect();
     let (operator_path, (stop_sender, stop)) =
@@ -82,11 +90,18 @@ async fn run_in_directory(options: &LocalOptions, directory: &Path) -> Result<()
     paths.extend([operator_path, sleeper_path]);
     let mut nemesis = Nemesis::new(cluster, hosts, membership, directory, options)?;
 
+    let message_path = directory.join(MESSAGE_HISTORY_NAME);
     let result = async {
         let mut tasks = JoinSet::new();
         tasks.spawn(operator.run());
         tasks.spawn(sleeper.run());
-        inject_faults(&mut nemesis, options.duration, &paths).await?;
+        inject_faults(
+            &mut nemesis,
+            options.duration,
+            &paths,
+            options.messages.then_some(&message_path),
+        )
+        .await?;
         stop_sender.send_replace(true);
         let finish = timeout(PROGRESS_TIMEOUT * 4, tasks.join_all()).await;
         let results = finish.context("the operator did not finish after the faults ended")?;
@@ -102,6 +117,9 @@ async fn run_in_directory(options: &LocalOptions, directory: &Path) -> Result<()
             nemesis.cluster.kill_node(node)?;
             let cluster_path = nemesis.cluster.get_config_path();
             verify_databases(&cluster_path, &check_path, clock_id, &processes).await?;
+            if options.messages {
+                verify_rooms(&cluster_path, &message_path, &options.load.name_prefix).await?;
+            }
             nemesis.cluster.start_node(node)?;
         }
         nemesis.wait_for_repair().await
@@ -113,9 +131,12 @@ async fn run_in_directory(options: &LocalOptions, directory: &Path) -> Result<()
     let counts = fault_counts.iter().map(|(kind, count)| format!("{kind:?} {count}"));
     println!("Faults: {}\n", counts.collect::<Vec<_>>().join(", "));
     let verdict = read_histories(&paths).and_then(|processes| {
-        let report = check_history(&processes);
+        let mut report = check_history(&processes);
+        check_messages(&read_message_history(&message_path)?, &mut report);
         print_report(&report)?;
-        let unexercised = report.list_unexercised_by_operator();
+        let message_promises = if options.messages { Promise::OF_MESSAGES } else { &[] };
+        let unexercised =
+            report.list_without_case(&[Promise::OF_OPERATOR, message_promises].concat());
         ensure!(unexercised.is_empty(), "promises that no case exercised: {unexercised:?}");
         Ok(())
     });
@@ -124,12 +145,18 @@ async fn run_in_directory(options: &LocalOptions, directory: &Path) -> Result<()
     Ok(())
 }
 
-async fn inject_faults(nemesis: &mut Nemesis, duration: Duration, paths: &[PathBuf]) -> Result<()> {
+async fn inject_faults(
+    nemesis: &mut Nemesis,
+    duration: Duration,
+    paths: &[PathBuf],
+    message_path: Option<&PathBuf>,
+) -> Result<()> {
     let start = Instant::now();
     nemesis.wait_for(WARMUP_TIME).await?;
     while start.elapsed() < duration
         || start.elapsed() < duration.saturating_add(MAX_EXTENSION)
-            && !is_coverage_complete(nemesis, paths)?
+            && !(is_coverage_complete(nemesis, paths)?
+                && message_path.map_or(Ok(true), |path| is_message_coverage_complete(path))?)
     {
         nemesis.run_round().await?;
     }
@@ -145,4 +172,14 @@ fn is_coverage_complete(nemesis: &Nemesis, history_paths: &[PathBuf]) -> Result<
     let needs_finished_process = [Promise::Progress, Promise::WaitersAnswered];
     Ok(report.list_unexercised().iter().all(|promise| needs_finished_process.contains(promise))
         && report.list_unexercised_by_operator().is_empty())
+}
+
+/// The cases of most promises about messages arise only after the faults.
+fn is_message_coverage_complete(path: &Path) -> Result<bool> {
+    let events: Vec<_> = read_message_history(path)?.into_iter().map(|(_, event)| event).collect();
+    let is_unknown = |event: &&MessageEvent| {
+        matches!(event, MessageEvent::Resolve { outcome: CallOutcome::Unknown, .. })
+    };
+    Ok(events.contains(&MessageEvent::Restore)
+        && events.iter().filter(is_unknown).count() >= MIN_UNKNOWN_OUTCOME_COUNT)
 }

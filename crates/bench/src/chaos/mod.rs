@@ -3,7 +3,7 @@
 //!
 //! `actor` generates the load, `client` and `handle` record it in a [`history`], and a `binding` runs it. On
 //! one machine, `local` starts the processes, `nemesis` injects the faults, `operator` restores rooms, and
-//! `sleeper` checks idle ones.
+//! `sleeper` checks idle ones. `messages` adds the load of the room layer.
 
 mod actor;
 mod binding;
@@ -16,6 +16,7 @@ pub mod history;
 mod host;
 mod host_processes;
 mod local;
+pub mod messages;
 mod nemesis;
 mod operator;
 mod options;

@@ -17,6 +17,10 @@ use super::binding::LIBRARY_NAME;
 use super::client::read_file;
 use super::contents::{EMPTY_STATE, TABLE_COUNT, WriteId};
 use super::history::{Event, Failure, Recorder, Request, Response};
+use super::messages::{
+    MESSAGE_HISTORY_NAME, MessageEvent, MessageRecorder, RESTORED_GROUP_NAME, format_room_prefix,
+    is_restored, read_exported_rooms,
+};
 use super::options::LoadOptions;
 use super::script::Script;
 
@@ -31,6 +35,7 @@ pub(super) struct Operator {
     cluster_path: PathBuf,
     load: LoadOptions,
     recorder: Recorder,
+    message_recorder: MessageRecorder,
     /// It changes when the faults end.
     stop: watch::Receiver<bool>,
 }
@@ -43,7 +48,9 @@ impl Operator {
         stop: watch::Receiver<bool>,
     ) -> Result<Self> {
         let recorder = Recorder::create(history_path, clock_id, LIBRARY_NAME, false)?;
-        Ok(Self { cluster_path, load, recorder, stop })
+        let message_recorder =
+            MessageRecorder::open(&history_path.with_file_name(MESSAGE_HISTORY_NAME))?;
+        Ok(Self { cluster_path, load, recorder, message_recorder, stop })
     }
 
     /// Returns once `stop` is set and the current calls have ended.
@@ -118,8 +125,42 @@ impl Operator {
             if let Some(state) = states[room_index as usize] {
                 self.restore_room(room_index, &point, state).await?;
             }
+            if self.load.has_messages {
+                self.restore_message_rooms(&point).await?;
+            }
         }
         Ok(())
+    }
+
+    /// Records the rooms of the message load at `point`, and rolls one of their groups back to it.
+    async fn restore_message_rooms(&self, point: &str) -> Result<()> {
+        let (directory, prefix) =
+            (tempfile::tempdir()?, format_room_prefix(&self.load.name_prefix));
+        let path = directory.path().to_string_lossy();
+        if !self.run_message_command(&["export", "-r", &prefix, &path, "--at", point]).await? {
+            return Ok(());
+        }
+        let states = tokio::task::block_in_place(|| read_exported_rooms(directory.path()))?;
+        let has_messages = states.iter().any(|it| is_restored(it.room) && !it.sent.is_empty());
+        self.message_recorder.record_event(MessageEvent::Point { states });
+        if has_messages {
+            // After a failure, the rooms that are not restored stay closed until the command is repeated.
+            let group = format!("{prefix}/{RESTORED_GROUP_NAME}");
+            while !self.run_message_command(&["restore", "-r", &group, "--at", point]).await? {
+                sleep(Duration::from_millis(200)).await;
+            }
+            self.message_recorder.record_event(MessageEvent::Restore);
+        }
+        Ok(())
+    }
+
+    /// Returns whether the command has succeeded.
+    async fn run_message_command(&self, arguments: &[&str]) -> Result<bool> {
+        let (_, result) = self.run_command(arguments).await?;
+        if let Err(Failure::Unexpected(text)) = &result {
+            self.message_recorder.record_event(MessageEvent::Unexpected(text.clone()));
+        }
+        Ok(result.is_ok())
     }
 
     /// Returns the state of each room that could be read.

@@ -42,6 +42,11 @@ pub(super) struct LocalOptions {
     /// Adds, removes and destroys no node, and leaves the controller's defaults.
     #[arg(long)]
     pub fixed_membership: bool,
+    /// Adds messages between rooms, wake times, and restores of rooms that exchange messages. Their
+    /// constant takeovers can keep a busy machine's nodes from ever being complete at once, so a run
+    /// with changes of membership may then not reach every fault; see journal/restore.md.
+    #[arg(long)]
+    pub messages: bool,
     /// The round trip added to every connection.
     #[arg(long, default_value = "1ms..10ms")]
     pub latency: Latency,
@@ -66,6 +71,9 @@ pub(super) struct LoadOptions {
     /// The run overwrites and deletes databases with this prefix. Each run needs an unused one.
     #[arg(long, default_value = "chaos/")]
     pub name_prefix: String,
+    /// The value of `--messages`, in the parent process.
+    #[arg(skip)]
+    pub has_messages: bool,
 }
 
 #[derive(Args)]
@@ -92,6 +100,9 @@ pub(super) struct HostOptions {
     /// standard input does.
     #[arg(long, hide = true)]
     pub parent_clock_id: Option<u64>,
+    /// Set by the parent process: the host also runs the message load, and records it in this file.
+    #[arg(long, hide = true)]
+    pub message_history: Option<PathBuf>,
     #[command(flatten)]
     pub load: LoadOptions,
 }

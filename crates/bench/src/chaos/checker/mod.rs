@@ -10,6 +10,7 @@ mod catalog;
 mod database;
 mod generations;
 mod idle;
+mod messages;
 mod points;
 mod report;
 mod session;
@@ -20,6 +21,7 @@ use std::collections::BTreeMap;
 use super::contents::{Snapshot, WriteSize};
 use super::history::{Call, Failure, Process, Request, Response};
 use database::DatabaseHistory;
+pub use messages::check_messages;
 pub use report::{Promise, Report};
 use session::Session;
 

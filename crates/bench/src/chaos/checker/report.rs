@@ -11,12 +11,14 @@ const MAX_EXAMPLE_COUNT: usize = 3;
 
 macro_rules! define_promises {
     (hosts { $($name:ident: $description:literal,)* }
-     operator { $($operator_name:ident: $operator_description:literal,)* }) => {
+     operator { $($operator_name:ident: $operator_description:literal,)* }
+     messages { $($message_name:ident: $message_description:literal,)* }) => {
         /// A promise that a client can observe.
         #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
         pub enum Promise {
             $(#[doc = $description] $name,)*
             $(#[doc = $operator_description] $operator_name,)*
+            $(#[doc = $message_description] $message_name,)*
         }
 
         impl Promise {
@@ -24,11 +26,18 @@ macro_rules! define_promises {
             pub const ALL: &[Self] = &[$(Self::$name,)*];
             /// Those that need the operator of a local run.
             pub const OF_OPERATOR: &[Self] = &[$(Self::$operator_name,)*];
+            /// Those that need the message load of a local run.
+            pub const OF_MESSAGES: &[Self] = &[$(Self::$message_name,)*];
+
+            fn iter_all() -> impl Iterator<Item = Self> {
+                Self::ALL.iter().chain(Self::OF_OPERATOR).chain(Self::OF_MESSAGES).copied()
+            }
 
             fn get_description(self) -> &'static str {
                 match self {
                     $(Self::$name => $description,)*
                     $(Self::$operator_name => $operator_description,)*
+                    $(Self::$message_name => $message_description,)*
                 }
             }
         }
@@ -79,6 +88,19 @@ define_promises! {
         Restore: "After a restore, the next generation starts at the point's state",
         UndoPoint: "The undo point has every durable commit of the owner that the restore fenced",
         IdleDatabase: "A database in the nodes' indexes keeps its state, its deletion and its epoch",
+    }
+    messages {
+        DurableMessage: "A message whose ticket resolved survives in its sender",
+        SingleDelivery: "Each message of a surviving commit arrives exactly once, and no other does",
+        MessageOrder: "The messages between two rooms arrive in the order of their commits",
+        LostMessage: "No handler ever sees a message of a commit that was lost",
+        RolledBackMessage: "No handler ever sees a message of a call that was rolled back",
+        MessagesAtPoint: "At a point, each received message was sent, and each other one is pending",
+        RestoredMessages: "Rooms that are restored together still receive each message once, in order",
+        DueRoom: "list_due names a room whose durable wake time has passed",
+        DueSender: "It names a room whose message has been pending for 10 s",
+        SettledListing: "After the faults, it names exactly the rooms with a wake time",
+        DurableWakeTime: "The wake time is that of the last durable change, or of a later one",
     }
 }
 
@@ -162,13 +184,15 @@ impl Report {
     }
 
     pub fn list_violated(&self) -> Vec<Promise> {
-        let promises = Promise::ALL.iter().chain(Promise::OF_OPERATOR).copied();
-        promises.filter(|promise| self.count_violations(*promise) > 0).collect()
+        Promise::iter_all().filter(|promise| self.count_violations(*promise) > 0).collect()
     }
 
     pub fn list_unexercised_by_operator(&self) -> Vec<Promise> {
-        let promises = Promise::OF_OPERATOR.iter().copied();
-        promises.filter(|promise| self.iter_tallies(*promise).next().is_none()).collect()
+        self.list_without_case(Promise::OF_OPERATOR)
+    }
+
+    pub fn list_without_case(&self, promises: &[Promise]) -> Vec<Promise> {
+        promises.iter().copied().filter(|it| self.iter_tallies(*it).next().is_none()).collect()
     }
 
     pub fn list_unexercised(&self) -> Vec<Promise> {
@@ -189,7 +213,7 @@ impl fmt::Display for Report {
             write!(formatter, "{:>10}", column.resolved_ticket_count)?;
         }
         writeln!(formatter, "{:13}(resolved tickets)", "")?;
-        for &promise in Promise::ALL.iter().chain(Promise::OF_OPERATOR) {
+        for promise in Promise::iter_all() {
             for column in self.0.values() {
                 let case_count = column.tallies.get(&promise).map_or(0, |tally| tally.case_count);
                 write!(formatter, "{case_count:>10}")?;
