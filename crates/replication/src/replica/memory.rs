@@ -17,6 +17,10 @@ use crate::instrumentation::count_branch;
 const INITIAL_LISTING_LOG_COUNT: usize = 1 << 16;
 /// About the time in which a listing arrives, and in which copied logs leave memory.
 const LISTING_DURATION: Duration = Duration::from_secs(10);
+/// Logs that have kept every shard waiting for this long are taken for open databases.
+const EVICTION_TIMEOUT: Duration = Duration::from_secs(60);
+/// The listings may always add this many logs.
+const MIN_ADDED_LOG_COUNT: usize = 32;
 /// The logs that one tick loads under the node's lock.
 const MAX_LOADED_LOG_COUNT: usize = 512;
 /// While memory is scarce, one leaf is loaded in this time.
@@ -39,6 +43,8 @@ pub(super) struct LogMemory {
     admissions: BTreeMap<ShardId, Admission>,
     /// The most logs that one of them has merged.
     listing_log_count: Option<usize>,
+    /// While shards wait: the fewest logs in memory so far, and the time of the last admission.
+    baseline: Option<(usize, Duration)>,
     /// For each peer and shard, the leaves with logs that it may lack and that no pass compares.
     deferred_leaves: BTreeMap<(NodeId, ShardId), LeafSet>,
     next_peer_loads: BTreeMap<NodeId, Duration>,
@@ -102,8 +108,8 @@ impl Replica {
         !self.memory.is_admitted(shard.id) && shard.can_list_many_logs(&self.last_heard)
     }
 
-    /// Admits the next shards while their logs fit. Half of the limit is theirs whatever else is in
-    /// memory, and one shard may exceed it.
+    /// Admits the next shards while their logs fit. Half of the limit is theirs beside the logs that
+    /// were in memory before, and one shard may exceed it.
     pub(super) fn admit_listings(&mut self, now: Duration, output: &mut impl ReplicaOutput) {
         let Some(limit) = self.memory.scarce_log_count else { return };
         let is_recent = |admission: &Admission| now < admission.time + LISTING_DURATION;
@@ -113,9 +119,16 @@ impl Replica {
         });
         let waiting = self.shards.values().filter(|shard| self.is_waiting_for_memory(shard));
         let waiting: Vec<_> = waiting.map(|shard| shard.id).collect();
+        let (resident_count, baseline) = (self.count_resident_logs(), self.memory.baseline.take());
         if waiting.is_empty() {
             return;
         }
+        let baseline = baseline.filter(|(_, time)| now < *time + EVICTION_TIMEOUT);
+        let (base_count, time) = baseline
+            .map_or((resident_count, now), |(count, time)| (count.min(resident_count), time));
+        self.memory.baseline = Some((base_count, time));
+        // Copies can be faster than the eviction, which also pauses while large runs are merged.
+        let is_eviction_behind = resident_count - base_count > MIN_ADDED_LOG_COUNT.max(limit / 2);
         let log_count = self.memory.listing_log_count.unwrap_or(INITIAL_LISTING_LOG_COUNT);
         let recent = || self.memory.admissions.values().filter(|it| is_recent(it));
         let mut listed_count = log_count * recent().filter(|it| !it.is_merged).count();
@@ -123,13 +136,11 @@ impl Replica {
         let held_count = merged_count.max(self.count_recovering_logs());
         for id in waiting {
             let new_count = listed_count + log_count;
-            if self.count_resident_logs() + new_count > limit
-                && held_count + new_count > limit / 2
-                && held_count + listed_count > 0
-            {
+            let exceeds_share = held_count + new_count > limit / 2 && held_count + listed_count > 0;
+            if resident_count + new_count > limit && (exceeds_share || is_eviction_behind) {
                 return count_branch("restart: listing waits for memory");
             }
-            listed_count = new_count;
+            (listed_count, self.memory.baseline) = (new_count, Some((base_count, now)));
             self.memory.admissions.insert(id, Admission { time: now, is_merged: false });
             self.update_shard(id, output, |shard, context| shard.poll_peers(None, context));
         }

@@ -68,6 +68,25 @@ pub fn an_emptied_node_copies_its_shards_in_turns() {
 }
 
 #[test]
+fn an_emptied_node_copies_no_faster_than_it_evicts() {
+    const SIZE: (u32, usize) = (6, 96);
+    let mut simulation = start_scarce_cluster(SIZE, |options| options.max_listed_log_count = 4);
+    (0..SIZE.1).for_each(|database| _ = write_and_close(&mut simulation, database));
+    wait_for_eviction(&mut simulation);
+    simulation.stop_node(A, Termination::Crash);
+    simulation.replace_disk(A, None);
+    simulation.start_node(A);
+    // Every shard would have had its turn by then.
+    let duration = Duration::from_secs(70);
+    simulation.stall_maintenance(A, duration);
+    simulation.run_for(duration);
+    let count = count_resident_logs(&simulation, A);
+    assert!((32..SIZE.1 * 2 / 3).contains(&count), "{count} logs are in memory");
+    simulation.wait_until_complete();
+    simulation.check_replica_contents();
+}
+
+#[test]
 fn a_restart_loads_only_the_logs_that_differ() {
     const SIZE: (u32, usize) = (1, 300);
     let mut simulation = start_scarce_cluster(SIZE, |options| options.max_listed_log_count = 4);
