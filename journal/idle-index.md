@@ -38,41 +38,82 @@ could not reach it. An embedded LSM tree was not measured; it has the second pro
 A run has blocks of up to 100 entries, each with a Bloom filter in memory, and blocks of names for each shard. A new run absorbs the newest ones until the next is twice as large, so ten
 million entries are in at most eight. The index has no cache of its own.
 
-- **Two copies.** With one, a bad sector would expose an older entry whose files are gone, and the node would have to record which block it had dropped. With two, the scrub repairs it, and the
-  loss of both is the loss of the catalog: the files become orphans, and every shard recovers from both peers.
-- **A start reads every entry.** The digests, the wake times and each file's live bytes then need no stored form that could disagree with the entries. The restart therefore still grows with the names.
+- **Two copies.** With one, a bad sector would expose an older entry whose files are gone. With two, the scrub repairs it.
 - **The archive** lists the logs that changed since a pause. Each run remembers the pause at which it was written, and older runs are skipped.
 - **Compaction and the erasure** see only entries in memory. A search of the index loads those in sparse files, once that frees more than it reads, or the disk or the erasure needs it.
-- **Below 32,768 databases** a node writes no index.
+- **Below 32,768 databases** a node writes no index. One that has an index evicts from 1,024 on.
+
+## A start without the entries
+
+The first version read every entry at each start, so that nothing stored could disagree with them. That took 1.1 us a name: 11 to 16 s for 4,255,686 on shared cores.
+A start needs only sums: the digest of each leaf, the count, the live bytes of each file, and the wake times.
+
+| Where the sums are stored | For | Against |
+|---|---|---|
+| Nowhere, with the scan on several threads | No new format | It still reads 1.5 GB, which takes 12 s on a cloud disk |
+| In the catalog | A start looks nothing up | A snapshot under the node's lock at each rewrite, and parts of format 2 have no such field |
+| In each run, computed again by each merge | An error heals | Each merge looks every entry up in the older runs |
+| **In each run, as the difference that it makes** | A merge adds the differences, and looks up only its new entries. One of all runs computes them again. | A start looks up each entry of the catalog, to subtract what that hides |
+
+Only the last was built. The simulator compares the sums with a scan after every start. A catalog that an eviction has left nearly empty is now rewritten: it was 40 to 92 MiB after a burst.
+
+## A lost block
+
+It used to cost the whole directory. A block now ends with its shard, so its loss names that shard. The node leaves the file `verify-index`, and starts again within its process. That start rewrites the index
+without the block, and without the older entries that pass the block's filter, which the block may have replaced. One write of the root switches the runs and records the shards. The digests then find what is missing.
+
+Stopping only that shard in the running node was rejected: the lookup that fails is in the middle of a change, whose replies, jobs and results would all have to be withdrawn. The restart needs both peers for every shard, as any does.
+A lost footer still costs the directory, since nothing else says which shards its run had.
 
 ## Checks
 
 `pagegate-simulation --idle-logs` evicts every idle log, and aims half of the faults of other files at the index. It catches four planted bugs. Its first 1,000 seeds found that nothing scrubbed the
 blocks of names. My first audit also called a copy damaged when a misdirected write had put the other copy's equal bytes there; it now asks the scrub of a recovered disk.
 
-## Result
+The chaos run evicts every idle log, damages one or both copies, and checks twelve rooms that sleep in the index as the promise `IdleDatabase`. Before, its 24 databases never reached an index.
+One seed in about 8,000 found that a changed log of a shard that the node had left was never compared again, and so never evicted.
 
-`examples/measure_idle` fills three nodes on tmpfs. A fifth of the names are sleeping databases with one page, and of those a tenth have a wake time and a tenth were never closed. It then kills and
-restarts one node three times, checks 2,000 databases, and lists three prefixes of 500 names. The machine had other load.
+## The memory after a burst
 
-| Names | RSS after a restart, MiB | Until ready, s | `pagegate list PREFIX`, ms | A query, p50 / p99, ms | RSS 95 s after the last was created, MiB |
-|---|--:|--:|--:|--:|--:|
-| 1,000,000, on three cores | 172 | 1.0, 1.3, 1.2 | 56, 47, 50 | 0.31 / 0.45 | 496 |
-| 4,255,686, on three cores that other work shared | 93 to 130 | 11 to 16, with 4.3 to 5.7 of CPU | 94 to 162 | | |
+A million creations left 445 MiB, against 122 after a restart. There were two causes.
 
-The second row is the directory that a run for ten million had written when I ended it after 440 s. Its nodes were started by hand, six restarts were timed, and no sample was checked. While names were
-created at about 10,000 a second, a node's RSS was 430 MiB and had peaked at 646, and each name cost it about 65 us.
-
-**Memory no longer follows the names, but ten million were not run, and would miss the restart of 5 s:** a start takes about 1.1 us of CPU for each name, on one thread. The RSS that remains after a burst of
-creations is near the goal's limit, and I have not isolated its cause.
-
-## What remains
-
-- A node that is repaired from an empty disk holds every log of a shard in memory until it has copied and compared it. While a peer is down, a changed log stays in memory too.
-- A wake time stays in memory, at about 100 bytes, and so does each file of pages, at about 70.
-- A start could decode the index on several threads, or store each run's totals.
+- **Idle threads.** mimalloc returns a page only when its owner allocates or collects, and a node has 70 threads. Calling `mi_collect` in each of them from a debugger took one node from 151 MB to 28. Each thread now does so every two seconds.
+  Turning off the reclaim of pages on a free gave 327 MiB, but from a lower peak, and changes the commit path.
+- **Survivors.** The eviction stopped at 32,768 logs, and those of the last minute waited for a checkpoint. It now continues to 1,024, and a checkpoint starts once most logs in memory have ended.
+  A restart 70 s after 150,000 to 220,000 deletes had 543 bytes for each name with only the first of these, and 52 with both.
 
 ## The memory budget
 
-`[storage] memory_mib` defaults to half of the container's limit. Records may take three eighths of it, replies an eighth, and the layers' indexes and idle logs a sixteenth each. From 4 GiB on
-the limits are those that were fixed before. It sizes these parts and enforces no total: open databases, the chunks of an unfinished import, group commits and copies between nodes are not counted.
+Records may take 3/8 of `memory_mib`, logs 5/16, replies 1/8, and records behind gaps and the layers' indexes 1/16 each. Admission counts logs and not the RSS, which fragmentation could keep high for ever.
+Refusing opens at that limit is safe only if nothing else holds logs in memory. Three things did, and yield from half of it on:
+
+| What held logs | Now |
+|---|---|
+| A peer that is down or behind, until it agrees | The log's leaf is remembered, and compared again once the peer answers. Until then that peer does not know that it lags. |
+| A start, for every log in a leaf that differs | Listed logs that equal the index's are dropped, and shards with long listings take turns |
+| The archive's last pause, until the next | Its heads are discarded after 30 s, or after 3 s at the limit |
+
+The turns first had a share of the limit for each ten seconds, on the guess that copied logs leave memory in that time. That held for 300,000 names in 256 MiB, with a peak of 136. With ten million the eviction fell
+behind, and the node took **6,110 MiB of a budget of 4,096**. A listing visits each log in memory, so it then took 21 to 53 s. The turns now wait for the eviction. Only a simulated scenario has tested that.
+
+## Result
+
+`examples/measure_idle` fills three nodes. A fifth of the names are sleeping databases with one page, and of those a tenth have a wake time and a tenth were never closed. It restarts one node three times with its
+files cached and three times without, checks 2,000 databases, and lists prefixes of 500 names and the due names. Each row is one run, without injected latency.
+
+| Names | `memory_mib` | Until ready, s | RSS after a restart, MiB | A prefix, ms | With a node down, ms | RSS in the burst, and after it, MiB |
+|---|--:|--:|--:|--:|--:|--:|
+| 1,000,000, first version, on three shared cores | | 1.1 to 1.3 | 119 | 66 to 75, as a command | | 655, 434 |
+| 1,000,000, on eight cores | 512 | 0.14 to 0.38 | 45 to 46 | 58 to 79 | 181 to 369 | 348, 112 |
+| 10,000,000, on three shared cores, before threads collected | 4,096 | 0.73 to 0.94 | 84 to 90 | 69 to 147 | 146 to 678 | 1,367, 562 |
+
+With a node down, each quorum includes the node whose files had just been removed from the kernel's cache. The index of ten million takes 3,113 MiB.
+
+A name costs a node 62 to 79 us, with its promise, so creation is no cheaper than it was. The profile is flat: the filters of the runs take 11%, and the table of logs 8%, nearly all in cache misses.
+
+## What remains
+
+- Wake times stay in memory, at about 100 bytes, and a start reads them. It also opens each file of pages, and reads 2.5 bytes of filters for each name.
+- The chunks of an unfinished commit are not bounded. Refusing them could deadlock, with each node admitting another database's.
+- 400 databases that write 250 kB at once took a node to 287 to 316 MiB with `checkpoint_wal_mib = 32`, and to 215 with a `memory_mib` of 128. Group commits, jobs and freed memory are not in the budget.
+- A repair of the index needs free space of the index's size.
