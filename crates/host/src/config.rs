@@ -79,7 +79,7 @@ pub struct HostConfig {
     #[serde(with = "humantime_serde")]
     pub slow_call_threshold: Duration,
     /// The threads that replicate commits. Each has two connections to every node that it uses.
-    /// Default: one for every eight cores.
+    /// Default: one for every four cores up to 16, and one for every eight from 32 on.
     pub flusher_thread_count: usize,
     /// Under load, the interval at which a flusher thread sends the commits that it has collected,
     /// or an eighth of the round trip if that is less. Default: `"1ms"`.
@@ -90,6 +90,11 @@ pub struct HostConfig {
     /// The `IP:PORT` on which to serve [`Host::render_metrics`](crate::Host::render_metrics) at
     /// `/metrics`, without authentication. Default: none.
     pub metrics_listen: Option<std::net::SocketAddr>,
+}
+
+/// At peak load on 16 cores, two flusher threads are saturated; see `journal/flusher-rounds.md`.
+fn compute_default_flusher_count(core_count: usize) -> usize {
+    core_count.min(16).div_ceil(4).max(core_count.div_ceil(8))
 }
 
 /// The default limits, without a cluster. Use [`HostConfig::from_file`] to connect.
@@ -115,7 +120,7 @@ impl Default for HostConfig {
             open_timeout: client.open_timeout,
             statement_timeout: None,
             slow_call_threshold: Duration::from_millis(250),
-            flusher_thread_count: core_count.div_ceil(8),
+            flusher_thread_count: compute_default_flusher_count(core_count),
             frame_delay: Duration::from_millis(1),
             max_records_in_flight: client.max_records_in_flight,
             metrics_listen: None,

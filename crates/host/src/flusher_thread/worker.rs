@@ -37,7 +37,8 @@ const FRAMES_PER_ROUND_TRIP: u32 = 8;
 
 /// A round exchanges frames between two batches after this many commits for each node. Otherwise a long
 /// round would hold back its records and the replies, and the client would take that for a queue at the nodes.
-const MAX_UNSENT_COMMITS_PER_NODE: usize = 160;
+/// With a lower limit, the frames' own cost keeps a busy thread from catching up.
+const MAX_UNSENT_COMMITS_PER_NODE: usize = 640;
 
 /// After a round with more frames, no reply wakes the thread before the next round. Each would also wake
 /// a thread of the application, for one or two tickets. See `journal/host-wake-ups.md`.
