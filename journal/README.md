@@ -62,6 +62,7 @@ These shaped everything else:
 - [Copy operations in patches, and short WAL entries](copy-operations.md)
 - [Bytes on the wire](wire-bytes.md)
 - [The time of an acknowledgement](acknowledgements.md)
+- [How many frames a node asks for](frame-pacing.md)
 
 ### The storage node
 
@@ -136,6 +137,8 @@ These shaped everything else:
 - [Scale runs](scale.md)
 - [A tenth of the fleet, on separate machines](small-fleet.md)
 - [The fleet at full size](full-fleet.md)
+- [A thousand hosts](thousand-hosts.md)
+- [The fleet of release 0.1.0](fleet-of-0.1.0.md)
 - [The figures of release 0.1.0](figures-of-0.1.0.md)
 - [The figures of format 2](figures-of-format-2.md)
 
