@@ -112,6 +112,10 @@ def test_failed_read_while_a_virtual_table_connects_stops_the_generation(
     """R*Tree would ignore its failed query of `sqlite_stat1`, and later drop writes."""
     db, other = open_evicted_database(cluster, name)
     query = "SELECT owner FROM position WHERE id = 1"
+    # The host gets every page that the query and the connecting table read, except the statistics.
+    db.executescript(
+        "PRAGMA shrink_memory; SELECT length(data) FROM position_node WHERE nodeno = 1"
+    )
     db.execute(query).fetchall()
     other.execute("PRAGMA shrink_memory")
     with cluster.inject_fault("stall"):
