@@ -68,6 +68,8 @@ Three runs on a quiet machine, before the fix of the collapse: 200 rooms with va
 | Run 3 | 5,480 | 640 | 75 | 72 |
 
 The rest was refused. The nodes used 1.7 to 1.8 of their two cores, so that is 330 to 340 MiB/s, hardly more than the 310 to 335 before: the gain is the latency. `value-stream.toml` was not repeated at full size after the fix.
+One run each of 300 rooms on a busy machine had 309 threads, 10.6 ms of host CPU for a commit and 192 commits/s before it, and 70 threads, 2.8 ms and 692 commits/s in a development build with it.
+On eight quiet cores, which the load saturated, neither collapsed: 734 and 689 commits/s.
 
 ## Not built
 
