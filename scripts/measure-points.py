@@ -50,7 +50,9 @@ class Cluster:
             for index in range(NODE_COUNT):
                 path = self.directory / f"node-{index}.toml"
                 archive_table = f'[archive]\ninterval = "{self.options.interval_s}s"\n'
-                path.write_text(path.read_text().replace("[archive]\n", archive_table) + STORAGE_TABLE)
+                path.write_text(
+                    path.read_text().replace("[archive]\n", archive_table) + STORAGE_TABLE
+                )
                 command = self.build_command("pagegate", "store", f"--config={path}")
                 with path.with_suffix(".log").open("w") as log:
                     self.nodes.append(subprocess.Popen(command, stdout=log, stderr=log))
@@ -75,7 +77,9 @@ class Cluster:
                 arguments = ("cluster", "remove-node", f"--node={index}")
                 command = self.build_command("pagegate", *arguments)
                 with contextlib.suppress(subprocess.TimeoutExpired):
-                    subprocess.run(command, capture_output=True, timeout=DRAIN_DURATION_S, check=False)
+                    subprocess.run(
+                        command, capture_output=True, timeout=DRAIN_DURATION_S, check=False
+                    )
                 subprocess.run([*command, "--cancel"], capture_output=True, check=False)
                 stop.wait(DRAIN_DURATION_S)
 
@@ -83,7 +87,11 @@ class Cluster:
 def measure_points(cluster: Cluster, options: argparse.Namespace) -> None:
     command = cluster.build_command(
         *("pagegate-bench", "run", str(ROOT / "workloads/peak.toml"), "--json", "--keep-databases"),
-        *(f"--actors={options.room_count}", "--max-size-mib=5", f"--rate-scale={options.rate_scale}"),
+        *(
+            f"--actors={options.room_count}",
+            "--max-size-mib=5",
+            f"--rate-scale={options.rate_scale}",
+        ),
         *(f"--warmup={WARMUP_S}s", f"--duration={options.duration_s}s", "--verify-percent=0"),
     )
     with subprocess.Popen(command, stdout=subprocess.DEVNULL) as load:
@@ -105,10 +113,14 @@ def measure_points(cluster: Cluster, options: argparse.Namespace) -> None:
         load.terminate()
     points = points[[point["id"] for point in points].index(first_id) :]
     times = [datetime.fromisoformat(it["time"]).timestamp() for it in points if it["consistent"]]
-    longest_gap_s = max(end - start for start, end in zip(times, [*times[1:], end_time], strict=True))
+    longest_gap_s = max(
+        end - start for start, end in zip(times, [*times[1:], end_time], strict=True)
+    )
     print(f"{len(times) - 1} of {len(points) - 1} points are consistent")
     print(f"the longest time between two is {longest_gap_s:.0f} s")
-    print(f"the map has version {json.loads(cluster.run_command('status', '--json'))['map_version']}")
+    print(
+        f"the map has version {json.loads(cluster.run_command('status', '--json'))['map_version']}"
+    )
     for path in sorted(cluster.directory.glob("*.log")):
         for line in path.read_text().splitlines():
             if "no new consistent point" in line:

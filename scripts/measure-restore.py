@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Times the import, restore, export and recovery of many rooms, with MinIO or a directory as the archive.
+"""Times the import, restore, export and recovery of many rooms, with MinIO or a directory.
 
 Everything runs on loopback, in a directory that needs about ten times the size of the rooms.
 """
@@ -124,7 +124,9 @@ def measure_commands(options: argparse.Namespace, directory: Path, endpoint: str
         shutil.rmtree(exports)
         check_rooms(source)
     with target.start([*arguments, "--no-archive"]):
-        target.run_command("cluster", "recover", "--from", url, "--at", point, *jobs, label="recover")
+        target.run_command(
+            "cluster", "recover", "--from", url, "--at", point, *jobs, label="recover"
+        )
         check_rooms(target)
 
 
