@@ -131,8 +131,9 @@ Only 1 of 8 points was consistent, and the newest became 482 s old. A point need
 
 Avoiding a late node for ten minutes was the first idea. With many slow nodes, one would return to its whole share in nearly every point.
 
-`scripts/measure-points.py` has nine nodes with 512 shards, two of which are stopped for 80% of the time, 12,000 commits/s, continuous moves and a point every 10 s. In one run each on three shared cores, 6 of 15 points were consistent before,
-with up to 52 s between two, and 11 of 12 afterwards, with up to 20 s. The second run had a development build, and so 3,943 map versions against 9,673. Its first run showed only the second and third cause; `simulation/pins.rs` reproduces the first two. The changes' own gains were not
+`scripts/measure-points.py` has nine nodes with 512 shards, two of which are stopped for 80% of the time, 12,000 commits/s, continuous moves and a point every 10 s. In one run each of release builds on three shared cores, with about 9,500 map versions, 6 of 15 points were consistent before,
+with up to 52 s between two, and 12 of 13 afterwards, with up to 18 s. The machine was less busy in the second run. A development build had 11 of 12. The remaining failures, and two more after the counted period, read "no recovered member has answered",
+probably because the map reaches the members late when the leader is a slow node. That is not confirmed. The first run showed only the second and third cause; `simulation/pins.rs` reproduces the first two. The changes' own gains were not
 separated, and none has been measured at full size.
 
 A dead archiver still costs one point. Another member could finish its shards only if it had pinned every head too, which triples that work under the node's lock. The next point is instead spread over less time, so that the newest

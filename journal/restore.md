@@ -37,6 +37,20 @@ start sooner, but they would then send to rooms that cannot answer.
 
 Credentials and scheduler epochs are not recovered, except for the revocation of `host`.
 
+**Timings.** `scripts/measure-restore.py`, release build, three nodes on one machine, 25 ms of latency, single runs. A recovery uses the admin credential, which is exempt from that latency.
+
+| Rooms | Setup | `import` | Point | `restore` | `export --at` | `cluster recover` |
+|---|---|--:|--:|--:|--:|--:|
+| 500 of 5 MiB | MinIO, in memory, eight quiet cores | 9.0 s | 3.2 s | 15.6 s | 3.7 s | 11.7 s |
+| The same | A directory | 9.0 s | 1.3 s | 11.1 s | 1.9 s | Interrupted by the run's timeout |
+| 1,500 of 50 KiB | A directory | 12.5 s | 0.3 s | 2.8 s; 4.3 s with `--jobs 16` | 0.4 s | 1.1 s; 1.2 s |
+| 150 of 5 MiB | MinIO and all nodes on one disk, three shared cores | 5.8 s | 3.2 s | 18.1 s | 3.8 s | 9.7 s |
+
+The disk took 8.1 s before and 9.5 s afterwards for `dd` of three copies of the last row's rooms, so the recovery ran at about 84% of its rate. In memory it reaches 31% of the bucket's rate and 77% of an import's: the nodes' ingestion on the same cores limits it, not the
+archive. The first row's recovered rooms were not all compared before its timeout. One command sends every replica itself, so a large cluster needs `--part` on several machines, which was not timed.
+
+An audit of the gold in 20 rooms that paid each other through the extension found live exports off by 0, -61 and -6 gold, three points by 0, and the cluster that was killed under that load and recovered from MinIO by 0.
+
 **Bugs that an independent check found.** Each was reproduced with the commands alone, and has a test in `restore/`.
 
 | Symptom | Cause | Fix |
