@@ -63,3 +63,5 @@ A lane now sleeps for 1 ms between two tasks while its shard of the inbox is lon
 
 The pause leaves cores idle, and the one run without it that did not fall behind was the fastest. The large machine has not run it, so its effect at 1,200,000 commits/s is unknown. At 600,000/s a round
 finds about 30 commits in a shard. Tickets still took 2 to 3 s in these runs, mostly before their calls, because the benchmark's actors were behind their schedule.
+
+The pause failed on the large machine, and [has been replaced](flusher-rounds.md#tickets-that-wait-until-the-load-ends).

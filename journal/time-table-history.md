@@ -42,4 +42,6 @@ Its median acknowledgement took 0.8 to 1.8 ms longer, with or without the archiv
 The median is no longer worse, and the host's CPU is a tenth lower. **The p99 was worse in two of three runs, and the cause is unknown.** The probe was slow in those two, as in
 [a device's slow episodes](device-time.md#a-device-that-limits-its-bandwidth). But it was slower beside the new code in four of all five pairs, so the new code may cause that, for example by its faster seeding just before.
 
+[Three later pairs](flusher-rounds.md#the-suspected-regression) had the slow probe beside the old code, and no regression.
+
 The archive's cost is not separated: those runs had other lengths, and the disk's own tail varied by more than the 2 ms in question.
