@@ -94,7 +94,7 @@ Refusing opens at that limit is safe only if nothing else holds logs in memory. 
 | The archive's last pause, until the next | Its heads are discarded after 30 s, or after 3 s at the limit |
 
 The turns first had a share of the limit for each ten seconds, on the guess that copied logs leave memory in that time. That held for 300,000 names in 256 MiB, with a peak of 136. With ten million the eviction fell
-behind, and the node took **6,110 MiB of a budget of 4,096**. A listing visits each log in memory, so it then took 21 to 53 s. The turns now wait for the eviction. Only a simulated scenario has tested that.
+behind, and the node took **6,110 MiB of a budget of 4,096**. A listing visits each log in memory, so it then took 21 to 53 s. The turns now wait for the eviction. A debug build then repaired a million names in 224 s with 190 MiB of 512. Ten million were not repeated.
 
 ## Result
 

@@ -25,6 +25,7 @@ use crate::pages::{Entry, IndexCache, PageError, Source, StoredView};
 const SAVED_HEAD_TIMEOUT: Duration = Duration::from_secs(90);
 const RESERVATION_TIMEOUT: Duration = Duration::from_secs(180);
 const SCARCE_SPACE_TIMEOUT: Duration = Duration::from_secs(3);
+const SCARCE_MEMORY_TIMEOUT: Duration = Duration::from_secs(30);
 /// Beyond this many reservations, as in the first point of idle databases, an unchanged log gets no pin.
 const MAX_EAGER_PIN_COUNT: usize = 32 << 10;
 
@@ -149,7 +150,7 @@ impl Pins {
     /// Returns whether a point may still need the heads of the last pause, while memory is scarce.
     pub fn needs_saved_heads(&self, is_memory_full: bool, now: Duration) -> bool {
         now < self.pause_time
-            + if is_memory_full { SCARCE_SPACE_TIMEOUT } else { SAVED_HEAD_TIMEOUT }
+            + if is_memory_full { SCARCE_SPACE_TIMEOUT } else { SCARCE_MEMORY_TIMEOUT }
     }
 
     /// Ends the pins of `shard` at its saved heads, and with `ends_reservations` the others too.
