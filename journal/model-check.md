@@ -124,3 +124,11 @@ protected a second time: it declares its start record durable, and a replica nev
 ## The scenario that does not finish
 
 On `3559c78`, `rollback-to-old-epoch` was stopped after 40 minutes on four threads, at 339 million states, without a violation.
+On `002e492` it reached 406 million states and 5.5 GiB in 15 minutes, also without one.
+
+## All large scenarios
+
+On `002e492`, the other 18 large scenarios are exhaustive and have no violation. They take about 30 core-minutes and at most 1.5 GiB. `--identity` was not run.
+
+The first run of `learner-rollback` violated `IntactDiskStaysIntact`. The model took a rolled-back learner for repaired once its log voted, which is one tick before its copy ends. It now
+counts the learner's record as damaged until then, and the search completes with 56.7 million states. That change to the check has had no second reader.

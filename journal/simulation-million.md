@@ -11,8 +11,9 @@
 | 416a98a | No failure in 3,097 simulated hours, which took 481 s on 28 shared cores. |
 | e5c76ad | No failure in 3,090 simulated hours, which took 514 s on 22 shared cores. Every export now has to finish. |
 | 1c17b14 to f9b45ac | Four seeds failed in 5,344 simulated hours, and none lost a commit. Seeds from 400,000 on ran on the final replicas; the earlier ones had another rule for a host's report. See the last sections. |
+| 706faa0 to dacb2aa | **656,000 seeds over five builds**, 119,000 of them on the last. Seven failed, and none lost a commit: five exceeded the bound on disk use with `--idle-logs`, none of them after 0f64f38, and two [delayed tickets](slow-members.md) with `--load`. A seed costs 40 ms, or 150 ms with `--load`. |
 
-Four of these seven runs found a new bug, so rarer ones may remain. The run of e5c76ad reached each fault and branch this often,
+Four of the first seven runs found a new bug, so rarer ones may remain. The run of e5c76ad reached each fault and branch this often,
 and in this many seeds:
 
 ```text

@@ -64,6 +64,23 @@ Three chaos runs on a saturated machine ended without a violation, but were not 
 
 My first reading blamed the time for which a log waits for its host before it copies. That estimate did count a next owner's record as a delayed one, which is fixed, but the next run failed again.
 
+**This is not resolved.** On a saturated machine, nodes are still called lagging in turn, and a repair has waited up to 119 s.
+
+## The recovery cases
+
+One run each at `002e492`, with default settings, on tmpfs and with a round trip of 25 ms. Each meets its own conditions.
+
+| Case | Result | Before |
+|---|---|---|
+| A slow member, then a zone's loss | 32 ms | 0.6 s and 4.0 s |
+| A second failure during a catch-up | p99 of 1.8 s, against a goal of 1 s | 0.73 s |
+| A quorum that needs a lagging member | At worst 10 s | 5.1 s |
+| Resends after a stall | p99 of 38 ms within 10 s | |
+| The repair of a million names, on shared cores | 37 s | |
+
+The second and third are worse than before, and I have not found why. With 100,000 active rooms at 50,000 commits/s, the one host was behind before any fault, so that run
+did not find the node's limit. No ticket failed, and the returning node was complete in 9.6 s.
+
 ## A third of the nodes slow
 
 Nine nodes in three zones, 2,000 rooms, 20,000 commits/s of 512 bytes, one run each at `93c9e01`. No ticket failed and no shard moved.
