@@ -48,6 +48,15 @@ const MIN_STALL_DURATION: Duration = RoundTrip::MIN_TIMEOUT;
 const _: () = assert!(MIN_STALL_DURATION.as_nanos() <= MAX_QUEUE_WAIT.as_nanos());
 const _: () = assert!(MIN_STALL_DURATION.as_nanos() <= STALL_INTERVAL.as_nanos());
 
+/// Ordered from the less lasting.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+enum Decline {
+    /// A request for the replica's head is unanswered. A reply ends this, even a late one.
+    HeadRequest,
+    /// The replica has refused or lost a record, or lags.
+    Record,
+}
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 enum Phase {
     Running,
@@ -79,9 +88,9 @@ pub(super) struct Flusher {
     last_progress: Duration,
     /// The time since `last_progress` in which a record waited for a node that returned credit.
     credit_wait: Duration,
-    /// By slot, whether the replica has since refused or lost a record, or lags. It may never vote, so
-    /// a wait for it raises `credit_wait` only up to `durability_timeout`.
-    has_declined: [bool; SLOT_COUNT],
+    /// By slot, what the replica has since refused or lost. It may then never vote, so a wait for it
+    /// raises `credit_wait` only up to `durability_timeout`.
+    declines: [Option<Decline>; SLOT_COUNT],
     last_tick: Duration,
 }
 
@@ -106,7 +115,7 @@ impl Flusher {
             acknowledged: route.create_votes(),
             last_progress: now,
             credit_wait: Duration::ZERO,
-            has_declined: [false; SLOT_COUNT],
+            declines: [None; SLOT_COUNT],
             last_tick: now,
             pending: PendingRecords::new(route, start),
         }
@@ -245,7 +254,7 @@ impl Flusher {
 
     fn record_progress(&mut self, now: Duration) {
         (self.last_progress, self.credit_wait) = (now, Duration::ZERO);
-        self.has_declined = [false; SLOT_COUNT];
+        self.declines = [None; SLOT_COUNT];
     }
 
     /// Allows the next `BURST_BYTES`.
@@ -414,14 +423,14 @@ impl Flusher {
         let connection = &mut window.connections[stream.connection];
         stream.handle_gap(gap, &self.pending, connection, now, output);
         // A gap without an end is from a replica that has begun to vote.
-        self.has_declined[slot] =
-            gap.1.is_some() && (self.has_declined[slot] || stream.is_lagging());
+        let has_declined = self.declines[slot] == Some(Decline::Record) || stream.is_lagging();
+        self.declines[slot] = (gap.1.is_some() && has_declined).then_some(Decline::Record);
     }
 
     /// Records that the replica in `slot` has dropped a record.
     pub fn handle_refusal(&mut self, slot: usize) {
         self.streams[slot].handle_refusal();
-        self.has_declined[slot] = true;
+        self.declines[slot] = Some(Decline::Record);
     }
 
     /// Handles the end of the connection of `slot`, or a new one, whose replica is asked for its head.
@@ -434,7 +443,7 @@ impl Flusher {
     ) {
         let index = window.get_connection_index(self.pending.route.get_nodes()[slot]);
         self.streams[slot] = Stream::new(index, self.pending.get_end_index());
-        self.has_declined[slot] = false;
+        self.declines[slot] = None;
         self.streams[slot].request_head(&self.pending, &mut window.connections[index], now, output);
         if !window.connections[index].is_open {
             self.streams.iter_mut().for_each(Stream::stop_withholding);
@@ -451,7 +460,7 @@ impl Flusher {
     ) {
         let (previous, streams) = (self.pending.route, std::mem::take(&mut self.streams));
         (self.pending.route, self.acknowledged) = (route, route.create_votes());
-        self.has_declined = [false; SLOT_COUNT];
+        self.declines = [None; SLOT_COUNT];
         for (slot, node) in route.get_nodes().iter().enumerate() {
             let Some(previous_slot) = previous.find_slot(*node) else {
                 self.restart_stream(slot, window, now, output);
@@ -545,11 +554,15 @@ impl Flusher {
             if stream.is_recovery_waiting(connection) && !connection.credits.is_overdue(now) {
                 wait = wait.max(recovery_wait);
             }
-            if self.has_declined[slot] {
+            if self.declines[slot].is_some() {
                 wait = wait.min(window.options.durability_timeout);
             }
             self.credit_wait = self.credit_wait.max(wait);
-            self.has_declined[slot] |= stream.detect_loss(&self.pending, connection, now, output);
+            let decline =
+                if stream.is_awaiting_head() { Decline::HeadRequest } else { Decline::Record };
+            if stream.detect_loss(&self.pending, connection, now, output) {
+                self.declines[slot] = self.declines[slot].max(Some(decline));
+            }
             if !stream.is_withheld() {
                 self.streams.iter_mut().for_each(Stream::stop_withholding);
             }

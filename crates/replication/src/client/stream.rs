@@ -80,6 +80,11 @@ impl Stream {
         !connection.has_passed(self.queue_position)
     }
 
+    /// Returns whether the replica has not answered [`Self::request_head`], which resets `missing`.
+    pub fn is_awaiting_head(&self) -> bool {
+        self.state == ReplicaState::Recovering && self.missing == (0..0)
+    }
+
     /// Returns whether the request for the replica's head, or a resend, waits for credit.
     pub fn is_recovery_waiting(&self, connection: &Connection) -> bool {
         self.state == ReplicaState::Recovering
