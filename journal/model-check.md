@@ -131,4 +131,4 @@ On `002e492` it reached 406 million states and 5.5 GiB in 15 minutes, also witho
 On `002e492`, the other 18 large scenarios are exhaustive and have no violation. They take about 30 core-minutes and at most 1.5 GiB. `--identity` was not run.
 
 The first run of `learner-rollback` violated `IntactDiskStaysIntact`. The model took a rolled-back learner for repaired once its log voted, which is one tick before its copy ends. It now
-counts the learner's record as damaged until then, and the search completes with 56.7 million states. That change to the check has had no second reader.
+counts the learner's record as damaged until then, and the search completes with 56.7 million states. A second reader accepted that change.
