@@ -53,6 +53,8 @@ struct HostState {
     served_waiter_count: u64,
     /// The budget that [`Account::release`] has returned.
     flushed_bytes: u64,
+    /// Whether a request has been denied since the last release. Its task may not be among `waiters` yet.
+    has_denied_request: bool,
     /// First-in, first-out for each [`Priority`].
     waiters: [VecDeque<(usize, oneshot::Sender<Grant>)>; 2],
 }
@@ -103,10 +105,11 @@ impl HostBacklog {
         state.used_bytes - state.queued_bytes
     }
 
-    /// Returns whether a commit waits for the host's limit, and not only for its database's.
+    /// Returns whether a commit waits or is about to wait for the host's limit, and not only for its database's.
     #[cold]
     pub fn has_waiters(&self) -> bool {
-        self.state.lock().waiters.iter().any(|waiters| !waiters.is_empty())
+        let state = self.state.lock();
+        state.has_denied_request || state.waiters.iter().any(|waiters| !waiters.is_empty())
     }
 
     pub fn get_flushed_bytes(&self) -> u64 {
@@ -218,6 +221,7 @@ impl HostBacklog {
         if is_granted {
             state.add_used_bytes(bytes);
         }
+        state.has_denied_request |= !is_granted;
         is_granted
     }
 
@@ -241,6 +245,7 @@ impl HostBacklog {
             let mut state = self.state.lock();
             state.flushed_bytes += if is_flush { bytes as u64 } else { 0 };
             state.used_bytes -= bytes;
+            state.has_denied_request = false;
             self.serve_waiters(state);
         }
     }

@@ -45,6 +45,7 @@ pub(crate) struct StoreSample {
     pub round_trip: Duration,
     /// The backlog that delays no other database.
     pub uncounted_bytes: usize,
+    pub has_stalled_database: bool,
 }
 
 pub struct Backpressure {
@@ -208,6 +209,7 @@ impl Backpressure {
                 let sample = flusher.sample_store().await;
                 store.round_trip = store.round_trip.max(sample.round_trip);
                 store.uncounted_bytes += sample.uncounted_bytes;
+                store.has_stalled_database |= sample.has_stalled_database;
             }
             estimator.add_sample(Instant::now(), self.backlog.get_flushed_bytes());
             let mut state = self.state.lock();
@@ -247,7 +249,10 @@ impl LimitEstimator {
     fn compute_limit(&self, store: StoreSample, max_delay: Duration) -> usize {
         let ((start, start_bytes), (now, flushed_bytes)) =
             (self.samples[0], self.get_last_sample());
-        if now - self.progress_time >= STALL_DURATION + 2 * store.round_trip {
+        // A slow store acknowledges the chunks of large commits for a long time before any is flushed.
+        if store.has_stalled_database
+            && now - self.progress_time >= STALL_DURATION + 2 * store.round_trip
+        {
             return usize::MAX;
         }
         let share = (store.round_trip + max_delay).div_duration_f64(now - start);
@@ -261,19 +266,21 @@ fn the_limit_follows_the_rate_of_the_store_and_ends_in_a_stall() {
     const MIB: usize = 1 << 20;
     let (mut now, mut flushed_bytes) = (Instant::now(), 0);
     let mut estimator = LimitEstimator::new(now, flushed_bytes);
-    for (mib_per_s, uncounted_mib, expected_bytes) in [
-        (1000, 0, 125 * MIB),
-        (400, 300, 350 * MIB),
-        (20, 0, MIN_LIMIT_BYTES),
-        (0, 0, usize::MAX),
-        (1000, 0, 125 * MIB),
+    for (mib_per_s, uncounted_mib, has_stalled_database, expected_bytes) in [
+        (1000, 0, false, 125 * MIB),
+        (400, 300, true, 350 * MIB),
+        (20, 0, false, MIN_LIMIT_BYTES),
+        (0, 0, true, usize::MAX),
+        (0, 0, false, MIN_LIMIT_BYTES),
+        (1000, 0, false, 125 * MIB),
     ] {
         for _ in 0..SAMPLE_COUNT {
             (now, flushed_bytes) = (now + SAMPLE_INTERVAL, flushed_bytes + (mib_per_s << 20) / 20);
             estimator.add_sample(now, flushed_bytes);
         }
         let round_trip = Duration::from_millis(25);
-        let store = StoreSample { round_trip, uncounted_bytes: uncounted_mib * MIB };
+        let store =
+            StoreSample { round_trip, uncounted_bytes: uncounted_mib * MIB, has_stalled_database };
         let limit_bytes = estimator.compute_limit(store, Duration::from_millis(100));
         assert!(limit_bytes.abs_diff(expected_bytes) < 16, "{limit_bytes} at {mib_per_s} MiB/s");
     }

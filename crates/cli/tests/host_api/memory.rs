@@ -37,8 +37,7 @@ async fn commits_that_wait_for_the_backlog_stay_within_the_budget() {
         .await;
     let rooms = create_rooms(&host, 200, 120).await;
     cluster.inject_fault(None, Fault::Stall(UNTIL_CLEARED)).await;
-    let sql =
-        "UPDATE item SET payload = unhex(hex(substr(payload, 1, 300)) || hex(randomblob(700)))";
+    let sql = "UPDATE item SET payload = CAST(substr(payload, 1, 300) || randomblob(700) AS BLOB)";
     let calls: Vec<_> = rooms.iter().map(|db| submit_sql(db, sql)).collect();
     let get_waiting_bytes = || host.get_statistics().waiting_commit_bytes;
     wait_until("the memory is full", async || get_waiting_bytes() >= WAITING_LIMIT_BYTES).await;

@@ -323,16 +323,17 @@ impl Worker {
             Command::Route { token, sender: None } => drop(self.routes.remove(&token)),
             Command::SampleStore(sender) => {
                 let round_trip = client.find_round_trip().unwrap_or_default();
-                let uncounted_bytes = client.iter_active_sessions().filter_map(|session| {
-                    let bytes = output.sessions.get(&session)?.account.get_used_bytes();
-                    Some(
-                        match client.has_timed_out(session, STALL_DURATION + 2 * round_trip, now) {
-                            true => bytes,
-                            false => bytes.saturating_sub(MAX_COUNTED_DATABASE_BYTES),
-                        },
-                    )
-                });
-                _ = sender.send(StoreSample { round_trip, uncounted_bytes: uncounted_bytes.sum() });
+                let mut sample = StoreSample { round_trip, ..StoreSample::default() };
+                for session in client.iter_active_sessions() {
+                    let Some(entry) = output.sessions.get(&session) else { continue };
+                    let is_stalled =
+                        client.has_timed_out(session, STALL_DURATION + 2 * round_trip, now);
+                    let counted_bytes = if is_stalled { 0 } else { MAX_COUNTED_DATABASE_BYTES };
+                    sample.uncounted_bytes +=
+                        entry.account.get_used_bytes().saturating_sub(counted_bytes);
+                    sample.has_stalled_database |= is_stalled;
+                }
+                _ = sender.send(sample);
             }
             Command::RefreshMap => client.refresh_map(now, output),
             Command::SweepLinks => {
