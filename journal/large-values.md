@@ -75,3 +75,13 @@ On eight quiet cores, which the load saturated, neither collapsed: 734 and 689 c
 
 - Layers that refer to the WAL's blocks would save one write of four, but its segments could no longer be reused in place.
 - Three times as much superseded data would save about one more, by calculation, for 2.5 instead of 1.5 times the disk space.
+
+## Two bugs that only a fast machine showed
+
+Both tests had passed on three cores, and failed on 32.
+
+- The limit took a slow store for a stalled one, because the backlog shrinks only when a whole batch is durable, and that took longer than the stall's 350 ms. The backlog then grew to 170 MiB
+  instead of 17. A stall now also needs a database whose own records make no progress.
+- Small commits were deferred only once a task had queued for the host's backlog. 200 calls finished before the first of those tasks ran. A denied request now counts at once.
+
+Deferred calls are refused after about 3.5 s instead of 1.1 s in that test. Inferred: the executor's clock stands still while it has no work.
