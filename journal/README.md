@@ -53,6 +53,7 @@ These shaped everything else:
 - [Host options](host-options.md)
 - [Explaining a slow call](slow-calls.md)
 - [Large values](large-values.md)
+- [The flusher's rounds: twice the peak load, many nodes and many rooms](flusher-rounds.md)
 
 ### The network
 

@@ -45,3 +45,32 @@ The median is no longer worse, and the host's CPU is a tenth lower. **The p99 wa
 [Three later pairs](flusher-rounds.md#the-suspected-regression) had the slow probe beside the old code, and no regression.
 
 The archive's cost is not separated: those runs had other lengths, and the disk's own tail varied by more than the 2 ms in question.
+
+## With short WAL entries and four flusher threads
+
+`2af705b` against `706faa0`, alternately, with the first command on a machine of the same kind. No ticket failed or was refused. The new runs verified every database, and the old ones 1%.
+
+| Milliseconds, p50 / p99 | Old 1 | New 1 | Old 2 | New 2 | Old 3 | New 3 |
+|---|--:|--:|--:|--:|--:|--:|
+| **Ticket** | 32.7 / 230.3 | 30.2 / 43.6 | 30.9 / 491.5 | 30.0 / 43.3 | 33.8 / 47.8 | 32.3 / 47.7 |
+| Bare probe, the limit | 26.0 / 94.8 | 26.0 / 32.2 | 26.0 / 46.6 | 25.9 / 31.7 | 26.1 / 28.8 | 26.5 / 33.0 |
+| Arrival to call | 0.6 / 4.6 | 0.7 / 3.5 | 0.6 / 4.3 | 0.7 / 3.7 | 0.6 / 4.1 | 0.9 / 4.8 |
+| Queue | 0.5 / 4.2 | 0.5 / 3.4 | 0.5 / 3.6 | 0.5 / 3.5 | 0.5 / 3.7 | 0.7 / 5.3 |
+| Until written to sockets | 1.3 / 6.7 | 1.0 / 3.3 | 1.2 / 5.1 | 1.0 / 3.5 | 1.4 / 6.5 | 1.1 / 4.4 |
+| Acknowledgement | 28.4 / 213.2 | 26.9 / 38.1 | 27.4 / 491.0 | 26.8 / 37.3 | 29.4 / 40.0 | 27.9 / 39.0 |
+| Delivery | 0.9 / 17.7 | 0.5 / 3.3 | 0.6 / 10.2 | 0.4 / 3.2 | 0.9 / 4.3 | 0.7 / 4.1 |
+| Ticket p99.9 | 336 | 76 | 1,845 | 68 | 61 | 84 |
+| Worst second's p99 | 382 | 88 | 2,300 | 86 | 63 | 96 |
+| Median second's p99 | 45 | 35 | 37 | 35 | 44 | 41 |
+| Host; replica CPU, us | 19.8; 2.48 | 21.3; 2.59 | 19.4; 2.41 | 21.4; 2.62 | 20.6; 2.77 | 21.6; 2.57 |
+| A node's disk bytes for each commit | 162 | 123 | 160 | 125 | 186 | 124 |
+| Host's peak RSS, MiB | 1,468 | 1,354 | 1,832 | 1,388 | 1,616 | 1,494 |
+| Greatest age of the newest point, s | 89 | 99 | 88 | 98 | 89 | 94 |
+| Steal, % | 0.1 | 0.2 | 0.1 | 0.5 | 0.6 | 3.5 |
+
+- **The goal of a p99 of 30 ms is still missed.** Most of the tail comes from the first 20 s, probably from the disk's slow episode after the seeding. But the best second has 33 ms.
+- **The p99 shows no gain by itself.** The two old runs with hundreds of milliseconds also had the slowest probes. The new code writes a quarter less, which may be why, but three pairs do not separate that from chance.
+- The median is 0.9 to 2.5 ms lower in each pair, and so is the acknowledgement's, by 0.6 to 1.5 ms.
+- **The host's CPU is 5 to 11% higher.** The additional flusher threads are the suspect; no run isolated them. The replicas' CPU is within the old range.
+
+With `--call handler`, 1 MiB, 15 s, no archive and 2% verified, the new code's tickets took 28.8 / 32.2, 29.8 / 42.5 and 28.9 / 37.3 ms, beside a probe p99 of 27.9, 32.8 and 32.0.

@@ -1,7 +1,8 @@
 #!/usr/bin/env python3
-"""Draws plots from target/plots/measurements.json."""
+"""Draws plots into target/plots, from its measurements.json or from the file in the argument."""
 
 import json
+import sys
 from pathlib import Path
 from typing import TypedDict
 
@@ -30,6 +31,13 @@ class FaultTimeline(TypedDict):
     length_s: int
     ticket_p99_ms: list[float]
     durable_thousands: list[int]
+
+
+class LatencyTimeline(TypedDict):
+    """One point for each second of a run."""
+
+    label: str
+    ticket_p99_ms: list[float]
 
 
 class ResourceTimeline(TypedDict):
@@ -101,10 +109,26 @@ def plot_resource_timeline(timeline: ResourceTimeline) -> Figure:
     return figure
 
 
+def plot_latency_timelines(timelines: list[LatencyTimeline]) -> Figure:
+    figure = Figure(figsize=(8, 3.5), layout="constrained")
+    axes = figure.add_subplot(xlabel="Seconds")
+    for timeline in timelines:
+        axes.stairs(timeline["ticket_p99_ms"], baseline=None, label=timeline["label"])
+    format_latency_axis(axes, "Ticket p99 by arrival, ms")
+    axes.legend(loc="upper right", ncols=2)
+    return figure
+
+
 def main() -> None:
-    measurements = json.loads((PLOT_DIRECTORY / "measurements.json").read_text())
-    plot_latency_by_load(measurements["load"]).savefig(PLOT_DIRECTORY / "latency-by-load.png")
-    plot_fault_timelines(measurements["faults"]).savefig(PLOT_DIRECTORY / "fault-timelines.png")
+    path = Path(sys.argv[1]) if sys.argv[1:] else PLOT_DIRECTORY / "measurements.json"
+    measurements = json.loads(path.read_text())
+    PLOT_DIRECTORY.mkdir(parents=True, exist_ok=True)
+    if series := measurements.get("load"):
+        plot_latency_by_load(series).savefig(PLOT_DIRECTORY / "latency-by-load.png")
+    if timelines := measurements.get("faults"):
+        plot_fault_timelines(timelines).savefig(PLOT_DIRECTORY / "fault-timelines.png")
+    if timelines := measurements.get("peak"):
+        plot_latency_timelines(timelines).savefig(PLOT_DIRECTORY / "peak-timelines.png")
     for timeline in measurements.get("ten-minutes", []):
         plot_resource_timeline(timeline).savefig(PLOT_DIRECTORY / "ten-minutes.png")
 
