@@ -5,7 +5,7 @@
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use pagegate_protocol::{DatabaseName, LogState, PAGE_SIZE, WakeTime, patch};
 use pagegate_replication::client::{
@@ -24,6 +24,9 @@ use crate::ticket::{Ticket, wait_until_stopped};
 
 /// The bytes that an upload reads and encodes at once. The smallest backlog can hold them.
 const PART_BYTES: usize = 512 << 10;
+/// How long a fenced upload waits for the start record of the open that has fenced it, which may have failed.
+const RIVAL_TIMEOUT: Duration = Duration::from_secs(2);
+const RIVAL_POLL_INTERVAL: Duration = Duration::from_millis(20);
 
 /// The file that an upload stores.
 pub trait Image: Send + Sync + 'static {
@@ -209,10 +212,20 @@ impl Upload {
     async fn reopen(self, error: Error) -> Result<Option<Self>, Error> {
         let query_state = async || Some(query_durable_state(&self.store, &self.name).await.ok()?.1);
         // The query spares the fence to an owner that has opened the stored file.
-        match query_state().await {
-            Some(state) if self.is_applied(&state) => return Ok(None),
-            Some(state) if self.may_write_again(&state) => {}
-            _ => return Err(error),
+        let deadline = Instant::now() + RIVAL_TIMEOUT;
+        loop {
+            let state = match query_state().await {
+                Some(state) if self.is_applied(&state) => return Ok(None),
+                Some(state) if self.may_write_again(&state) => state,
+                _ => return Err(error),
+            };
+            // Until its start record is durable, the rival may still adopt the commit.
+            let is_decided =
+                !self.has_committed || state.head.generation > self.state.head.generation;
+            if is_decided || Instant::now() >= deadline {
+                break;
+            }
+            tokio::time::sleep(RIVAL_POLL_INTERVAL).await;
         }
         let (store, local_files) = (self.store.clone(), self.local_files.clone());
         match Self::open(store, local_files, self.name.clone(), self.mode).await {
