@@ -148,6 +148,7 @@ Each file has a bug's symptom, cause and fix. [Known issues](../../docs/known-is
 - [The replacement of one dead node filled the other disks](repair-fills-disks.md)
 - [A repeated import fails for a database that it has stored](repeated-import-exists.md)
 - [Hooks were replaced without an error](replaced-hooks.md)
+- [A replacement fenced the room that had opened it](replacement-fences-next-owner.md)
 - [A nearly full node used up its reserve, and deletes then failed](reserve-is-used-up.md)
 - [A reset or a sole voter started a second history of maps](reset-forks-the-map.md)
 - [The manual's procedure for two lost machines never restored service](reset-procedure.md)
