@@ -149,7 +149,7 @@ impl Nemesis {
         let change = self.membership.is_some().then(|| self.take_fault(2, &MEMBERSHIP_FAULTS));
         let disk_fault = match change {
             Some(DestroyNode) => DestroyNode,
-            _ => self.take_fault(0, &DISK_FAULTS),
+            _ => self.select_disk_fault(),
         };
         // Without a restart, the repair of a destroyed node must need no operator.
         let restarts_nodes = disk_fault != DestroyNode || self.random.random_bool(0.5);
@@ -186,6 +186,13 @@ impl Nemesis {
         }
         self.finish_revocation().await?;
         self.restart_hosts_without_seeds().await
+    }
+
+    /// A kind that has found no file to damage is tried again before any other is repeated.
+    fn select_disk_fault(&mut self) -> FaultKind {
+        let drawn = self.take_fault(0, &DISK_FAULTS);
+        let is_missing = |kind: &FaultKind| self.fault_counts.get(kind) == Some(&0);
+        std::iter::once(drawn).chain(DISK_FAULTS).find(is_missing).unwrap_or(drawn)
     }
 
     /// Waits until one status query shows every shard complete on every node, and no change.
