@@ -238,7 +238,7 @@ test("bodies start one at a time, and the next when one awaits anything else", a
     db.transaction(async (tx) => {
       events.push(`begin ${index}`);
       for (const n of [1, 2]) await tx.run(INSERT, n);
-      if (index === 1) await sleep(10);
+      while (index === 1 && !events.includes("end 2")) await sleep(10);
       events.push(`end ${index}`);
     }),
   );
